@@ -51,6 +51,8 @@ type dataSet struct {
 	hasRecordedRewinds bool
 	// hasLostPack is set after writeForcedRecovery.
 	hasLostPack bool
+	// isAtVersion4 is set by waitForVersion4OnEveryNode.
+	isAtVersion4 bool
 }
 
 // repository is the expected state of a repository: the refs and objects of its work tree.

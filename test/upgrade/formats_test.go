@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tinylib/msgp/msgp"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
@@ -19,7 +20,11 @@ import (
 
 var version1Formats = []string{"inline pack", "pack file", "restricted lineage"}
 
-var version3Formats = []string{"table j", "table m", "cloned tips", "first rewind", "collected versions", "backup origin"}
+var version3Formats = []string{"table j", "table m", "cloned tips", "first rewind", "collected versions", "backup origin", "copied bytes"}
+
+var version4Formats = []string{
+	"row X", "table y", "table z", "charged record", "landed commit", "fork branch", "collected gaps", "eventless count", "token key", "copied ref bytes",
+}
 
 // expectedFormats lists what the data set of each release must contain.
 var expectedFormats = map[string][]string{
@@ -84,7 +89,11 @@ func requireEqualCatalogRecords(t *testing.T, cluster *testcluster.Cluster, pref
 
 func (s formatSet) addCatalog(rows catalog.Store) {
 	s.addIf(rows.Get("V") != nil, "row V")
-	for _, table := range []string{"d", "j", "m"} {
+	s.addIf(rows.Get("X") != nil, "row X")
+	for _, row := range rows.Scan("i", "i") {
+		s.addIdempotencyRecord(row)
+	}
+	for _, table := range []string{"d", "j", "m", "y", "z"} {
 		s.addIf(len(maps.Collect(rows.Scan(table, table))) > 0, "table "+table)
 	}
 	stored := catalog.New(rows, 0, nil)
@@ -92,6 +101,16 @@ func (s formatSet) addCatalog(rows catalog.Store) {
 	for _, extent := range stored.ListExtents(catalog.ExtentKey{}, 1000) {
 		s.addIf(extent.IsLost, "lost extent")
 	}
+}
+
+func (s formatSet) addIdempotencyRecord(row []byte) {
+	s.addIf(len(msgp.Locate("t", row)) > 0, "charged record")
+	data, _, err := msgp.ReadBytesZC(msgp.Locate("d", row))
+	var result model.PushResult
+	if err == nil {
+		_, err = result.UnmarshalMsg(data) // Only the record of a landing has this type.
+	}
+	s.addIf(err == nil && len(result.Landings) > 0 && result.Landings[0].Commit != nil, "landed commit")
 }
 
 func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *model.Repository) {
@@ -103,10 +122,16 @@ func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *mod
 	s.addIf(state.FirstRewindSeq > 0, "first rewind")
 	s.addIf(!state.Collected.IsZero(), "collected versions")
 	s.addIf(record.Origin != nil, "backup origin")
+	s.addIf(record.CopiedBytes != 0, "copied bytes")
 	s.addIf(len(state.Epochs) > 0, "epochs")
 	s.addIf(len(record.PinnedAncestors) > 0, "pinned ancestors")
 	s.addIf(state.Lineage.RestrictedCount > 0, "restricted lineage")
 	s.addIf(state.Lineage.TagList != nil, "tag list")
+	s.addIf(state.ForkBranch != "", "fork branch")
+	s.addIf(len(state.Collected.Gaps) > 0, "collected gaps")
+	s.addIf(record.EventlessCount > 0, "eventless count")
+	s.addIf(record.TokenKeyID != 0, "token key")
+	s.addIf(record.CopiedRefBytes != 0, "copied ref bytes")
 	if _, err := os.Stat(repodb.GetPath(dataDirectory, state.ID)); err != nil || state.Seq == 0 {
 		return // An interrupted checkpoint may have removed the database of a deleted repository.
 	}

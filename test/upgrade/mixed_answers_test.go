@@ -65,17 +65,11 @@ func TestUpgrade_gatewayCompletesTheAnswersOfAReleasedOwner(t *testing.T) {
 func TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota(t *testing.T) {
 	t.Parallel()
 	runForRollingReleases(t, func(t *testing.T, release string, version model.ClusterVersion) {
-		const forkCount, pushBytes = 18, 20_000
 		d := newDataSet(t, startClusterOfRelease(t, release))
-		chain := []*repository{d.createRepository("team/chain-0", "sha1")}
-		for level := range forkCount {
-			d.pushCommit(chain[level], pushBytes)
-			chain = append(chain, d.forkRepository(chain[level], api.ForkRequest{Name: fmt.Sprint("team/chain-", level+1)}))
-		}
+		flattened := writeFlattenedChain(d, "team")
 		restartWithCurrentBinary(d)
 
-		flattened := chain[forkCount-1]
-		d.node.Call(http.MethodPatch, "/v1/repos/"+flattened.Name, map[string]int{"max_bytes": 3 * pushBytes}, nil)
+		d.node.Call(http.MethodPatch, "/v1/repos/"+flattened.Name, map[string]int{"max_bytes": 3 * chainPushBytes}, nil)
 		flattened.CommitFile("small", nil)
 		_, err := flattened.TryGit("push", d.node.GetRemote(flattened.Name), "main")
 		if version >= model.ClusterVersion3 {

@@ -19,6 +19,9 @@ import (
 // markerCapability is in the advertisement for a push that may keep its connection.
 const markerCapability = "agent=gitfleet"
 
+// chainPushBytes is the size of each push of writeFlattenedChain.
+const chainPushBytes = 20_000
+
 func waitForVersion3OnEveryNode(t *testing.T, cluster *testcluster.Cluster) {
 	for _, node := range cluster.Nodes {
 		testcluster.WaitUntil(t, func() error { return node.TryCall(http.MethodGet, "/v1/namespaces/team", nil, nil) })
@@ -65,6 +68,17 @@ func writeClonedTip(d *dataSet, namespace string) {
 	d.checks = append(d.checks, func(node *testcluster.Node) { require.Contains(d.t, target.tracePushAdvertisement(node), expectedLine) })
 }
 
+// writeFlattenedChain returns a fork that has copied inherited packs, which key B of its record counts from cluster version 3.
+func writeFlattenedChain(d *dataSet, namespace string) *repository {
+	const forkCount = 18
+	chain := []*repository{d.createRepository(namespace+"/chain-0", "sha1")}
+	for level := range forkCount {
+		d.pushCommit(chain[level], chainPushBytes)
+		chain = append(chain, d.forkRepository(chain[level], api.ForkRequest{Name: fmt.Sprint(namespace, "/chain-", level+1)}))
+	}
+	return chain[forkCount-1]
+}
+
 // writeFirstRewind uses a repository whose earlier rewinds preceded cluster version 3.
 func writeFirstRewind(d *dataSet, _ string) {
 	target := d.repositories["stored/small"]
@@ -94,9 +108,7 @@ func writeImmediateCollection(d *dataSet, namespace string) {
 	require.Error(d.t, checkErasure())
 	d.forkRepository(d.forkRepository(parent, api.ForkRequest{Name: namespace + "/retaining"}), api.ForkRequest{Name: namespace + "/below-retaining"})
 	d.rewindMain(parent)
-	var result api.GarbageCollection
-	d.node.Call(http.MethodPost, "/v1/repos/"+parent.Name+"/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, &result)
-	require.Equal(d.t, 2, result.RetainingForks)
+	require.Equal(d.t, 2, d.pruneNow(parent).RetainingForks)
 	parent.hiddenCommits = append(parent.hiddenCommits, pruned)
 	testcluster.WaitUntil(d.t, checkErasure)
 }
@@ -144,25 +156,13 @@ func killAfterCheckpoint(d *dataSet) {
 
 func TestUpgrade_ownerWritesVersion3FormatsOnlyAfterItsLastReleasedFollower(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{smallLogFlag}, ConfigureNode: func(node *testcluster.Node) {
-		node.Command[0] = testcluster.GetReleasedExecutable(t, testcluster.LatestRelease)
-	}})
-	cluster.WaitUntilBalanced()
-	d := newDataSet(t, cluster)
-	writeSmallPacks(d, "stored")
+	d, owner := startSingleShardCluster(t, testcluster.LatestRelease)
 	writeRestrictedForks(d, "stored")
-	small := d.repositories["stored/small"]
-	d.node = cluster.GetOwner(small.Name)
-	released := cluster.Nodes[(d.node.Index+1)%len(cluster.Nodes)]
-	cluster.KillAll()
-	for _, node := range cluster.Nodes {
-		if node != released {
-			installCurrentBinary(node, testcluster.GetExecutable(t))
-		}
-	}
-	cluster.StartAll()
-	cluster.WaitUntilBalanced()
+	cluster, small, released := d.cluster, d.repositories["stored/small"], d.listOtherNodes(owner)[0]
+	d.node = owner
+	d.restartWithExecutable(testcluster.GetExecutable(t), d.listOtherNodes(released)...)
 
+	writeFlattenedChain(d, "stored")
 	writeSHA256(d, "stored")
 	require.NotContains(t, small.tracePushAdvertisement(d.node), markerCapability)
 	d.fetchShallow(small, d.pushCommit(small, smallPushBytes))
@@ -186,6 +186,7 @@ func TestUpgrade_ownerWritesVersion3FormatsOnlyAfterItsLastReleasedFollower(t *t
 	for _, writeScenario := range []func(*dataSet, string){writeClonedTip, writeFirstRewind, writeImmediateCollection, writeRestoredBackup} {
 		writeScenario(d, "upgraded")
 	}
+	writeFlattenedChain(d, "upgraded")
 	d.verify(cluster.Nodes...)
 	killAfterCheckpoint(d)
 	requireEqualCatalogRecords(t, cluster, "upgraded/")

@@ -8,6 +8,7 @@ import (
 
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/support/failpoint"
 )
 
 // runExpiry deletes repositories and rows whose time has passed, and continues the collection of
@@ -70,6 +71,7 @@ func (l leader) auditExpiry(expiry catalog.Outcome, auditOutcome string) {
 	if len(expiry.Expired) == 0 {
 		return
 	}
+	failpoint.WaitIfHeld(failpoint.ExpiryAudit)
 	requestID := fmt.Sprintf("%s-%d", expiry.Expired[0].State.ID, expiry.Index)
 	if l.shard.auditedExpiry.Swap(requestID) == requestID {
 		return

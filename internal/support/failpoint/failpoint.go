@@ -32,6 +32,9 @@ const Planning Name = "planning"
 // CatalogWrite is reached when a checkpoint has written databases and has not written the catalog.
 const CatalogWrite Name = "catalog-write"
 
+// ExpiryAudit is reached when an expiry has deleted a repository and the owner has not logged its audit record.
+const ExpiryAudit Name = "expiry-audit"
+
 // LowDiskSpace makes a node see 300 MiB of free space.
 const LowDiskSpace Name = "low-disk-space"
 

@@ -1,0 +1,148 @@
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/test/testcluster"
+)
+
+// version4Scenarios send the requests whose log entries or rows cluster version 4 has changed. They run
+// before the rise and after it, and assert the new behavior if dataSet.isAtVersion4 is set.
+var version4Scenarios = []func(d *dataSet, namespace string){
+	writeForkBranch, writeChargedRecords, writeLandedCommit, writePurgedFeed, writeCollectedGap,
+	writeConditionalDeletions, writeSelfProtection, writeKeptTags, writeIdempotentRequests, writeTokens, writeRestoredBackup,
+}
+
+func (d *dataSet) pruneNow(target *repository) (result api.GarbageCollection) {
+	d.node.Call(http.MethodPost, "/v1/repos/"+target.Name+"/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, &result)
+	return result
+}
+
+// writeForkBranch covers key FB of a repository's state.
+func writeForkBranch(d *dataSet, namespace string) {
+	const newBranch = "topic/101"
+	fork := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/new-default"})
+	d.node.Call(http.MethodPatch, "/v1/repos/"+fork.Name, api.UpdateRequest{DefaultBranch: new(newBranch)}, nil)
+	expectedBase := fork.RunGit("rev-parse", newBranch)
+	if d.isAtVersion4 {
+		expectedBase = fork.RunGit("rev-parse", "main")
+	}
+	d.checks = append(d.checks, func(node *testcluster.Node) {
+		var comparison api.Comparison
+		node.Call(http.MethodGet, "/v1/repos/"+fork.Name+"/compare?head=main", nil, &comparison)
+		require.Equal(d.t, expectedBase, comparison.Base, "the fork point of %s", fork.Name)
+	})
+}
+
+// writeChargedRecords writes with a repository token. It covers table y, and the command keys tk, m and ps.
+func writeChargedRecords(d *dataSet, namespace string) {
+	target := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/charged"})
+	remote, input := d.node.WithToken(target.Token).GetRemote(target.Name), newCommitRequest("main")
+	input.ExpectedParent = target.RunGit("rev-parse", "main")
+	d.recordResponse(http.StatusCreated, request{method: http.MethodPost, path: "/v1/repos/" + target.Name + "/commits", token: target.Token, idempotencyKey: "commit", body: input})
+	target.RunGit("pull", "--ff-only", remote, "main")
+	for _, refspec := range []string{"main:temporary", ":temporary", "main:temporary", ":temporary"} {
+		target.RunGit("push", remote, refspec)
+	}
+}
+
+// writeLandedCommit covers key d of a landing. Its request is repeated after the commit was removed.
+func writeLandedCommit(d *dataSet, namespace string) {
+	target, input := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/landed"}), newCommitRequest("main")
+	input.Land = true
+	d.recordResponse(http.StatusCreated, request{method: http.MethodPost, path: "/v1/repos/" + target.Name + "/commits", idempotencyKey: namespace + "-landing", body: input})
+	if !d.isAtVersion4 { // A released gateway reads the commit for each repetition.
+		target.RunGit("pull", "--ff-only", d.node.GetRemote(target.Name), "main")
+		return
+	}
+	d.pushRefs(target)
+	require.Positive(d.t, d.pruneNow(target).RemovedObjects)
+}
+
+// writePurgedFeed covers table z and key c of a feed event. The feed's gateway is paused until the repository is purged.
+func writePurgedFeed(d *dataSet, namespace string) {
+	target := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/purged"})
+	gateway := d.listOtherNodes(d.node, d.cluster.GetOwner(target.Name))[0]
+	pushAndPurge := func() []string {
+		commits := []string{d.pushCommit(target, smallPushBytes), d.pushCommit(target, smallPushBytes)}
+		d.rewindMain(target)
+		d.pruneNow(target) // This effect has no event.
+		commits = append(commits, d.pushCommit(target, smallPushBytes))
+		d.node.Call(http.MethodDelete, "/v1/repos/"+target.Name+"?purge=true", nil, nil)
+		delete(d.repositories, target.Name)
+		return commits
+	}
+	if !d.isAtVersion4 {
+		pushAndPurge()
+		return
+	}
+	ctx, cancel := context.WithTimeout(d.t.Context(), testcluster.Timeout)
+	defer cancel()
+	feedRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, gateway.URL+"/v1/repos/"+target.Name+"/events", nil)
+	require.NoError(d.t, err)
+	feedRequest.Header.Set("Authorization", "Bearer "+d.cluster.AdminToken)
+	response, err := http.DefaultClient.Do(feedRequest)
+	require.NoError(d.t, err)
+	defer response.Body.Close()
+	gateway.Pause()
+	commits := pushAndPurge()
+	gateway.Resume()
+	events, err := io.ReadAll(response.Body)
+	require.NoError(d.t, err)
+	for _, commit := range commits {
+		require.Contains(d.t, string(events), fmt.Sprintf(`"new":%q`, commit))
+	}
+	d.cluster.WaitUntilBalanced()
+}
+
+// writeCollectedGap covers key g of the collected versions, and key EC. The second fork inherits no removed commit.
+func writeCollectedGap(d *dataSet, namespace string) {
+	parent := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/pruned-twice"})
+	d.pushCommit(parent, smallPushBytes)
+	retaining := d.forkRepository(parent, api.ForkRequest{Name: namespace + "/before-gap"})
+	d.rewindMain(parent)
+	d.pruneNow(parent)
+	d.forkRepository(parent, api.ForkRequest{Name: namespace + "/in-gap"})
+	d.pushCommit(parent, smallPushBytes)
+	d.rewindMain(parent)
+	names := d.pruneNow(parent).RetainingForkNames
+	require.Contains(d.t, names, retaining.Name)
+	if d.isAtVersion4 {
+		require.Len(d.t, names, 1)
+	}
+}
+
+// writeConditionalDeletions covers the command keys uw and sp.
+func writeConditionalDeletions(d *dataSet, namespace string) {
+	namespace += "-deleted"
+	unwritten, written := d.node.CreateRepository(namespace+"/unwritten"), d.node.CreateRepository(namespace+"/written")
+	d.node.Call(http.MethodPost, "/v1/repos/"+written.Name+"/commits", newCommitRequest("main"), nil)
+	for name, expectedStatus := range map[string]int{unwritten.Name: http.StatusNoContent, written.Name: http.StatusConflict} {
+		require.Equal(d.t, expectedStatus, d.node.Send(http.MethodDelete, "/v1/repos/"+name+"?if_unwritten=true", nil).StatusCode, name)
+	}
+	d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/protected", ReadOnly: true})
+	d.node.Call(http.MethodDelete, "/v1/namespaces/"+namespace, nil, nil)
+	d.recordResponse(http.StatusNotFound, request{method: http.MethodGet, path: "/v1/repos/" + written.Name})
+}
+
+// writeSelfProtection covers key SP of a repository. The admin token adds a protection to that of a repository token, and removes it.
+func writeSelfProtection(d *dataSet, namespace string) {
+	namespace += "-self-protected"
+	parent, forkName := d.node.ForkRepository("stored/small", namespace+"/parent"), namespace+"/fork"
+	d.node.WithToken(parent.Token).Call(http.MethodPost, "/v1/repos/"+parent.Name+"/forks", api.ForkRequest{Name: forkName, DenyForcePush: true}, nil)
+	for _, isReadOnly := range []bool{true, false} {
+		d.node.Call(http.MethodPatch, "/v1/repos/"+forkName, api.UpdateRequest{ReadOnly: &isReadOnly}, nil)
+	}
+	d.node.Call(http.MethodDelete, "/v1/namespaces/"+namespace, nil, nil)
+	expectedStatus := http.StatusOK
+	if d.isAtVersion4 {
+		expectedStatus = http.StatusNotFound
+	}
+	d.recordResponse(expectedStatus, request{method: http.MethodGet, path: "/v1/repos/" + forkName})
+}
