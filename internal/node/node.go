@@ -74,7 +74,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	n := &node{config: config, failures: make(chan error, 1)}
 	defer func() { err = errors.Join(err, n.closeComponents()) }()
 	for _, start := range []func() error{
-		n.applyConfig, n.openDataDirectory, n.openNetwork, n.watchKeys, n.openStorage, n.startWorkers, n.openShards, n.startReplication,
+		n.applyConfig, n.openDataDirectory, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
+		n.openStorage, n.startWorkers, n.openShards, n.startReplication,
 		n.startGateway, n.startHealthMonitor, n.startMonitor,
 	} {
 		if err := start(); err != nil {
@@ -142,6 +143,15 @@ func (n *node) openNetwork() (err error) {
 	})
 	if err == nil {
 		n.addCloser(n.network.Close)
+	}
+	return err
+}
+
+// quarantineDamagedDirectories lets the replicas copy the files of such a directory like any other missing ones.
+func (n *node) quarantineDamagedDirectories() (err error) {
+	root := n.config.DataDirectory
+	for _, name := range []string{"blobs", "repos", "cache"} {
+		err = errors.Join(err, durable.QuarantineDamagedEntries(filepath.Join(root, name), filepath.Join(root, "damaged")))
 	}
 	return err
 }

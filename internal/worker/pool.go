@@ -21,6 +21,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/worker/cgroup"
 )
 
@@ -58,7 +59,7 @@ func NewPool(config Config) (*Pool, error) {
 		DataDirectory: config.DataDirectory, SpillDirectory: filepath.Join(config.DataDirectory, "spill"),
 		ExtentDirectories: config.ExtentDirectories, MaxActors: config.ActorsPerWorker,
 	}
-	if err := cmp.Or(os.RemoveAll(base.SpillDirectory), os.MkdirAll(base.SpillDirectory, 0o700)); err != nil {
+	if err := cmp.Or(durable.RemoveTemporaryDirectories(base.SpillDirectory+".quarantine", base.SpillDirectory), os.MkdirAll(base.SpillDirectory, 0o700)); err != nil {
 		return nil, err
 	}
 	if config.Cgroups != nil && isInMemory(config.DataDirectory) {

@@ -19,6 +19,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
@@ -85,10 +86,8 @@ func Open(config Config) (*Cache, error) {
 		dirtyChunks:       make(chan dirtyChunk, maxQueuedWritebacks),
 		files:             map[model.Extent]*chunkfile.File{},
 	}
-	for _, directory := range []string{c.getFileDirectory(), c.getTemporaryDirectory()} {
-		if err := os.RemoveAll(directory); err != nil {
-			return nil, fmt.Errorf("empty chunk cache: %w", err)
-		}
+	if err := durable.RemoveTemporaryDirectories(filepath.Join(config.Directory, "quarantine"), c.getFileDirectory(), c.getTemporaryDirectory()); err != nil {
+		return nil, fmt.Errorf("empty chunk cache: %w", err)
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.registerPeerMethods()

@@ -61,11 +61,25 @@ func RemoveOrQuarantineDirectory(directory, quarantineDirectory string) error {
 	if err := os.RemoveAll(directory); !IsUnremovable(err) {
 		return err
 	}
+	return quarantineDirectoryTree(directory, quarantineDirectory)
+}
+
+func quarantineDirectoryTree(directory, quarantineDirectory string) error {
 	parent, err := createTemporaryDirectory(quarantineDirectory)
 	if err != nil {
 		return err
 	}
 	return os.Rename(directory, filepath.Join(parent, filepath.Base(directory)))
+}
+
+// RemoveTemporaryDirectories removes the directories and the quarantineDirectory of an earlier process,
+// except for unremovable files, which stay under quarantineDirectory.
+func RemoveTemporaryDirectories(quarantineDirectory string, directories ...string) error {
+	err := ClearQuarantine(quarantineDirectory)
+	for _, directory := range directories {
+		err = errors.Join(err, RemoveOrQuarantineDirectory(directory, quarantineDirectory))
+	}
+	return err
 }
 
 // ClearQuarantine removes quarantineDirectory, except for the files that are still unremovable.

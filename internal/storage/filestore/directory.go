@@ -31,10 +31,7 @@ func (s *Store) recoverDirectory(directory string) (err error) {
 	if s.directory, err = filepath.Abs(directory); err != nil {
 		return err
 	}
-	if err := durable.ClearQuarantine(s.getQuarantineDirectory()); err != nil {
-		return err
-	}
-	if err := errors.Join(durable.RemoveOrQuarantineDirectory(s.GetTemporaryDirectory(), s.getQuarantineDirectory()), os.MkdirAll(s.directory, 0o700)); err != nil {
+	if err := errors.Join(durable.RemoveTemporaryDirectories(s.getQuarantineDirectory(), s.GetTemporaryDirectory()), os.MkdirAll(s.directory, 0o700)); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(s.directory)

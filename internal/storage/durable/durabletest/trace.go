@@ -61,10 +61,14 @@ func startTrace(t testing.TB, options ...string) (stop func() []systemCall) {
 	return stop
 }
 
-// FailLookups makes each open and stat of path fail as for a damaged inode, until restore is called.
-func FailLookups(t testing.TB, path string) (restore func()) {
+// FailLookups makes each open and stat of paths fail as for a damaged inode, until restore is called.
+func FailLookups(t testing.TB, paths ...string) (restore func()) {
 	t.Helper()
-	stop := startTrace(t, "--trace=openat,newfstatat", "--inject=openat,newfstatat:error=EBADMSG", "--trace-path="+path)
+	options := []string{"--trace=openat,newfstatat", "--inject=openat,newfstatat:error=EBADMSG"}
+	for _, path := range paths {
+		options = append(options, "--trace-path="+path)
+	}
+	stop := startTrace(t, options...)
 	return func() { stop() }
 }
 
