@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -97,7 +98,14 @@ func (logger) Infof(format string, arguments ...any) { slog.Debug(fmt.Sprintf(fo
 
 func (logger) Errorf(format string, arguments ...any) { slog.Error(fmt.Sprintf(format, arguments...)) }
 
+// fatalOutputTimeout bounds the wait of Fatalf for a blocked standard error.
+const fatalOutputTimeout = 5 * time.Second
+
+// Fatalf repeats the message on standard error, because a log line may still be queued at the exit.
 func (logger) Fatalf(format string, arguments ...any) {
-	slog.Error(fmt.Sprintf(format, arguments...))
+	message := fmt.Sprintf(format, arguments...)
+	slog.Error(message)
+	time.AfterFunc(fatalOutputTimeout, func() { os.Exit(1) })
+	fmt.Fprintln(os.Stderr, "gitfleet:", message)
 	os.Exit(1)
 }

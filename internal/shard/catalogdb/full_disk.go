@@ -12,22 +12,26 @@ import (
 
 const spaceRetryInterval = 100 * time.Millisecond
 
-// retryingFS repeats the operations that fail for lack of space, because Pebble ends the process
-// after a failed write of its log or manifest. A failed sync cannot be repeated safely.
+// retryingFS repeats the operations that fail for lack of space or descriptors, because the process ends
+// after a failed read, or a failed write of the log or manifest. A failed sync cannot be repeated safely.
 type retryingFS struct {
 	vfs.FS
 	// isEnabled is false while the database is opened, which may fail.
 	isEnabled atomic.Bool
 }
 
+func isShortage(err error) bool {
+	return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
+}
+
 func (f *retryingFS) retryUntilSpace(operation func() error) error {
 	for count := 0; ; count++ {
 		err := operation()
-		if !f.isEnabled.Load() || !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) {
+		if !f.isEnabled.Load() || !isShortage(err) {
 			return err
 		}
 		if count == 0 {
-			slog.Warn("the catalog waits for free disk space", "error", err)
+			slog.Warn("the catalog waits for free disk space or descriptors", "error", err)
 		}
 		time.Sleep(spaceRetryInterval)
 	}
@@ -47,6 +51,10 @@ func (f *retryingFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 
 func (f *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return f.openFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
+}
+
+func (f *retryingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.openFile(func() (vfs.File, error) { return f.FS.Open(name, options...) })
 }
 
 func (f *retryingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {

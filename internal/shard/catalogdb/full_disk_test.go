@@ -3,6 +3,7 @@ package catalogdb
 import (
 	"bytes"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -37,4 +38,23 @@ func TestShard_Write_outlastsFullDisk(t *testing.T) {
 	for index := range writeCount {
 		require.True(t, bytes.Equal(value, db.GetShard(1).Get(fmt.Sprint(index))), index)
 	}
+}
+
+func TestShard_outlastsDescriptorExhaustion(t *testing.T) {
+	var attemptCounts sync.Map // path -> *atomic.Int32
+	var isExhausted atomic.Bool
+	db, err := openWithFileSystem(t.TempDir(), errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isExhausted.Load() && (operation.Kind == errorfs.OpOpen || operation.Kind == errorfs.OpCreate) {
+			if count, _ := attemptCounts.LoadOrStore(operation.Path, new(atomic.Int32)); count.(*atomic.Int32).Add(1)%2 == 1 {
+				return unix.EMFILE
+			}
+		}
+		return nil
+	})))
+	require.NoError(t, err)
+	defer db.Close()
+	isExhausted.Store(true)
+	writeRows(t, db.GetShard(1), 1, map[string][]byte{"key": []byte("value")})
+	require.NoError(t, db.pebble.Flush())
+	require.Equal(t, "value", string(db.GetShard(1).Get("key")))
 }
