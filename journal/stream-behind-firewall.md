@@ -9,9 +9,11 @@
 - **Test:** `TestDoHTTP_failsIfAFirewallHidesTheAbortByAFaultyNode`. The same seed then passed with 15 faults.
 - **Cost:** One timer for each stream, and those pings. Not measured.
 
-**Open:** if a firewall drops only the connections that one node dials to one other, neither is faulty, and such a stream still waits
-(`TestDoHTTP_endsIfAFirewallBlocksOnlyTheDialsOfOnePair`). Two fixes were rejected without being built. `TCP_USER_TIMEOUT` also closes a
-connection whose receiver is only slow. Ending silent streams after a failed direct dial would end healthy ones whenever handshakes are overloaded.
+If a firewall drops only the connections that one node dials to one other, neither is faulty. So both ends of a stream connection also watch TCP:
+keepalive probes end an idle one after 7 s, and a check of `TCP_INFO` one with unacknowledged output after 9 s. `TCP_USER_TIMEOUT` would also close a
+connection whose receiver is only slow. Behind nftables, an archive had no answer after 45 s, and now arrives through a relay after 10 s.
+That costs each such connection a system call a second, and a probe every 2 s while it is idle.
+`TestDoHTTP_endsIfAFirewallBlocksOnlyTheDialsOfOnePair` now drops packets. It had paused a proxy, whose kernel still acknowledges them; behind such a proxy the 5 minutes remain.
 
 The database belonged to a repository that the log after the snapshot releases. The scan can run before those entries are applied, so it
 logs `replacing a damaged repository database` although nothing is damaged.

@@ -90,6 +90,9 @@ func (n *Network) authenticateSocket(ctx context.Context, conn net.Conn, to dest
 		}
 	}
 	stream, err := n.secureDialed(ctx, conn, config)
+	if err == nil && protocol == protocolHTTP {
+		stream.GetSocket().CloseWhenUnacknowledged()
+	}
 	if err == nil && to.isDirectToMember() {
 		n.dialedCount.Add(1)
 	}

@@ -263,6 +263,7 @@ func (n *Network) admitConnection(accepted net.Conn) error {
 	}
 	switch state.NegotiatedProtocol {
 	case protocolHTTP:
+		stream.GetSocket().CloseWhenUnacknowledged()
 		return n.streams.serveConnection(stream)
 	case protocolRelay:
 		go n.serveRelay(stream)

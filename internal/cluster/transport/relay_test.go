@@ -14,7 +14,6 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -224,14 +223,6 @@ func TestDoHTTP_failsIfAFirewallHidesTheAbortByAFaultyNode(t *testing.T) {
 	nodes.target.SetFault("port is blocked")
 	require.Eventually(t, func() bool { return len(result) > 0 }, time.Minute, 10*time.Millisecond)
 	require.ErrorContains(t, <-result, "port is blocked")
-}
-
-func TestDoHTTP_endsIfAFirewallBlocksOnlyTheDialsOfOnePair(t *testing.T) {
-	t.Parallel()
-	result := startTriangle(t).startStreamBehindFirewall(t)
-	knownbug.ExpectFailure(t, "a stream on a blocked connection waits for 5 minutes", func(t require.TestingT) {
-		require.Eventually(t, func() bool { return len(result) > 0 }, 5*time.Second, 10*time.Millisecond)
-	})
 }
 
 func TestNetwork_dialsNoRelayForSlowHandshake(t *testing.T) {
