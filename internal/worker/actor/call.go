@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"syscall"
 
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/quota"
@@ -14,6 +16,7 @@ import (
 var (
 	errActorTooLarge   = status.Errorf(status.ActorTooLarge, "the repository's own layer is too large for a shared worker")
 	errLineageTooLarge = status.Errorf(status.LineageTooLarge, "the inherited layers are too large for a shared worker")
+	errFileAccess      = status.Errorf(status.Unavailable, "a worker cannot access a file")
 )
 
 func isSizeError(err error) bool {
@@ -58,7 +61,18 @@ func (h *Host) RunCall(ctx context.Context, run func(context.Context) error) (er
 		}
 	}()
 	defer panics.Recover(&err, status.Internal)
-	return run(c)
+	return markDiskErrorUnavailable(run(c))
+}
+
+// markDiskErrorUnavailable makes a failure or shortage of the disk or of descriptors retryable, unless err has a code.
+func markDiskErrorUnavailable(err error) error {
+	switch errno, _ := errors.AsType[syscall.Errno](err); errno {
+	case syscall.EIO, syscall.EBADMSG, syscall.EUCLEAN, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE:
+		if status.GetCode(err) == status.Internal {
+			return fmt.Errorf("%w: %w", errFileAccess, err)
+		}
+	}
+	return err
 }
 
 // requestCharged returns a response of the node that exceeds quota.UnchargedResponseBytes only after
