@@ -2,6 +2,7 @@ package actor
 
 import (
 	"context"
+	"time"
 
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/worker/actorapi"
@@ -10,6 +11,8 @@ import (
 const (
 	// maxDeriveWaitCount keeps the calls that wait for derived results from filling a shared worker.
 	maxDeriveWaitCount = quota.MaxActorCalls / 4
+	// After dedicatedDeriveTimeout, a call releases a dedicated worker and waits in an exclusive one. A cached result arrives earlier.
+	dedicatedDeriveTimeout = 100 * time.Millisecond
 	// decodedDerivedFactor is the size of a decoded result relative to its encoding.
 	decodedDerivedFactor = 2
 )
@@ -22,7 +25,13 @@ func (h *Host) awaitDerived(ctx context.Context, request *actorapi.DeriveRequest
 			return nil, err
 		}
 	}
+	var timeout <-chan time.Time
+	if h.isDedicated {
+		timeout = time.After(dedicatedDeriveTimeout)
+	}
 	select {
+	case <-timeout:
+		return nil, h.requireExclusive("the call waits for a derived result")
 	case result := <-h.deriveFlight.DoChan(string(request.Key[:]), func() (any, error) {
 		return actorapi.Derive.Call(context.Background(), h.node, request)
 	}):

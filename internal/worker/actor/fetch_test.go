@@ -1,7 +1,9 @@
 package actor
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +70,28 @@ func TestHost_Fetch_survivesDeriveFailureExceptOverload(t *testing.T) {
 	code = status.Overloaded
 	_, err = fork.tryShallowClone()
 	require.Equal(t, code, status.GetCode(err))
+}
+
+func TestHost_Fetch_releasesDedicatedWorkerWhileItWaitsForADerivation(t *testing.T) {
+	node := newTestNode(t)
+	fork := createLargeBaseline(node).fork()
+	node.host = NewHost(Config{
+		DataDirectory: node.directory, SpillDirectory: node.directory, ExtentDirectories: node.cache.GetWriterDirectories(),
+		Node: node.mux, WaitForOutput: func() {}, MaxResidentBytes: 32 << 20, Quota: node.host.quota, MaxActors: 1,
+	})
+	derivation, endDerivation := context.WithCancel(t.Context())
+	defer endDerivation()
+	node.interceptDerive = func(*actorapi.DeriveRequest) error {
+		<-derivation.Done()
+		return status.Errorf(status.Unavailable, "injected failure")
+	}
+	result := make(chan error, 1)
+	go func() {
+		_, err := fork.tryShallowClone()
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return node.exclusiveHost.deriveWaitCount.Load() == 1 }, 30*time.Second, time.Millisecond)
+	require.Zero(t, node.host.deriveWaitCount.Load())
+	endDerivation()
+	require.NoError(t, <-result)
 }

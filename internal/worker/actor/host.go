@@ -60,6 +60,8 @@ type Host struct {
 
 	deriveFlight    singleflight.Group
 	deriveWaitCount atomic.Int32
+	// isDedicated is set if a call keeps every other repository out of this worker.
+	isDedicated bool
 }
 
 // NewHost returns a host without active actors.
@@ -68,6 +70,7 @@ func NewHost(config Config) *Host {
 	return &Host{
 		dataDirectory: config.DataDirectory,
 		quota:         config.Quota,
+		isDedicated:   config.MaxActors == 1 && config.Quota != nil,
 		node:          config.Node,
 		waitForOutput: config.WaitForOutput,
 		extents:       chunkcache.NewClient(config.Node, config.ExtentDirectories),
