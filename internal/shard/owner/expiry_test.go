@@ -52,3 +52,17 @@ func TestExpiry_isPostponedWhileLogIsBacklogged(t *testing.T) {
 	c.isLogBacklogged.Store(false)
 	waitUntil(t, func() bool { return strings.Contains(readLog(), "method=EXPIRE path=/v1/repos/a/"+id.String()) })
 }
+
+func TestReclaimSpace_endsRestoreWindowsWhileLogIsBacklogged(t *testing.T) {
+	c := newTestCluster(t, []model.NodeID{1})
+	c.isLogBacklogged.Store(true)
+	l := c.startNode(1).waitForLeader(1)
+	id := addRecord(t, l, model.Repository{})
+	requireCommand(t, l, catalog.Command{Delete: &id, Time: time.Now().UnixMilli(), RestoreWindow: time.Hour.Milliseconds()})
+	require.NotNil(t, queryCatalog(t, l, func(c *catalog.Catalog) *model.Repository { return c.FindRestorable("a/" + id.String()) }))
+	_, err := l.reclaimSpace(t.Context(), nil)
+	require.NoError(t, err)
+	waitUntil(t, func() bool {
+		return queryCatalog(t, l, func(c *catalog.Catalog) bool { return c.GetRepository(id) == nil })
+	})
+}
