@@ -27,16 +27,25 @@ next inversion. The marker keeps its meaning, so a push that precedes the first 
 
 ## What cannot be decided
 
-A token gets an advertisement and creates a branch, another client deletes it, the token gets a second advertisement, and the same
-POST arrives. Either the second command repeats the update, or it sent nothing and a proxy resent the first. Without a tag, or after two
-inversions, the requests are identical. Refusing would make it impossible to take a lock ref twice, so the push is applied.
+These two histories of one token, behind a proxy, differ only in their last two steps:
+
+| Step | The node receives | Repetition | Copy |
+| --- | --- | --- | --- |
+| 1 | `GET`, and a `POST` that creates `lock` | A client takes the lock | The same, but the proxy loses the response |
+| 2 | The deletion of `lock` | Another token releases it | The same |
+| 3 | Steps 1 and 2 for another ref | The tag is inverted twice. A client without a tag needs no such step | The same |
+| 4 | `GET` | The client begins another push | A client begins a dry run |
+| 5 | The `POST` of step 1 | The client takes the lock again | The proxy resends |
+
+The requests are equal byte for byte, which `TestPush_copyAndRepetitionAreIdenticalAfterTwoInversionsOfTheTag` asserts. So no stored history helps.
+Refusing step 5 would refuse every retry of a client without a tag too, so the push is applied.
 `TestPush_copyIsNotAppliedWhileAnUntaggedCommandOfItsTokenIsPending` is an expected failure.
 
-## What is still open
+Only a response that changes the client's next request can separate the histories. Each further echoed capability adds rounds to step 3. The redirect is unbounded, so it was tried
+again, in a proxy before a real cluster, with git 2.39.5 and 2.51. It worked for small and chunked pushes, with the token in the URL or in a header. But with `http.followRedirects=false`
+every push failed. The node cannot see that setting, so such a client either cannot push or keeps both histories above.
 
-A model-run test of these fixes restarted the owner after a checkpoint, which loses the record. A proxy's copy then reaches a recreated name, or
-passes after a dry run. Refusing every forwarded push without a record would fail new pushes after each restart or eviction. Storing the record
-in the catalog would fix it, and was not built. `TestPush_copyDoesNotReachTheNextRepositoryAfterARestart` is an expected failure.
+[A restart of the owner](resent-push-after-restart.md) no longer matters.
 
 ## Cost
 

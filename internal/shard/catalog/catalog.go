@@ -101,6 +101,9 @@ func (c *Catalog) Apply(index uint64, command *Command) Outcome {
 		c.version = command.Version
 		c.beginCollection(command.Version)
 		outcome = c.applyOnce(command)
+		if outcome.Err == nil {
+			c.recordPushSteps(command)
+		}
 	}
 	outcome.Index = index
 	return outcome

@@ -214,8 +214,8 @@ func (z *ClonedTips) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(43)
-	var zb0001Mask uint64 /* 43 bits */
+	zb0001Len := uint32(44)
+	var zb0001Mask uint64 /* 44 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -253,141 +253,145 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Create == nil {
+	if z.ForwardedLandings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Pin == nil {
+	if z.Create == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.FinishFork == nil {
+	if z.Pin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.AbortFork == nil {
+	if z.FinishFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Update == nil {
+	if z.AbortFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Delete == nil {
+	if z.Update == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Unpin == nil {
+	if z.Delete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Restore == nil {
+	if z.Unpin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Import == nil {
+	if z.Restore == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.EndRestoreWindow == nil {
+	if z.Import == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Purge == nil {
+	if z.EndRestoreWindow == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Commit == nil {
+	if z.Purge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.OpenStage == 0 {
+	if z.Commit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.DiscardStage == 0 {
+	if z.OpenStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Resolve == nil {
+	if z.DiscardStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Revoke == nil {
+	if z.Resolve == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Derive == nil {
+	if z.Revoke == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.AppendEvents == nil {
+	if z.Derive == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.TrimOutbox == nil {
+	if z.AppendEvents == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Recovery == nil {
+	if z.TrimOutbox == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.RestorePins == nil {
+	if z.Recovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.RecordPins == nil {
+	if z.RestorePins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.MarkLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.ClearLost == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.ReviewLineage == nil {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.FreezeLineage == nil {
+	if z.ReviewLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.FinishReview == nil {
+	if z.FreezeLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.FinishCollection == nil {
+	if z.FinishReview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.MarkGarbage == nil {
+	if z.FinishCollection == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.MarkLostLayers == nil {
+	if z.MarkGarbage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.AddClonedTips == nil {
+	if z.MarkLostLayers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Collect == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Expire == false {
+	if z.Collect == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -469,6 +473,14 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "fl"
+			o = append(o, 0xa2, 0x66, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForwardedLandings)))
+			for za0004 := range z.ForwardedLandings {
+				o = msgp.AppendInt(o, z.ForwardedLandings[za0004])
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "cr"
 			o = append(o, 0xa2, 0x63, 0x72)
 			if z.Create == nil {
@@ -481,7 +493,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "pi"
 			o = append(o, 0xa2, 0x70, 0x69)
 			if z.Pin == nil {
@@ -494,7 +506,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "ff"
 			o = append(o, 0xa2, 0x66, 0x66)
 			if z.FinishFork == nil {
@@ -507,7 +519,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "af"
 			o = append(o, 0xa2, 0x61, 0x66)
 			if z.AbortFork == nil {
@@ -520,7 +532,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "up"
 			o = append(o, 0xa2, 0x75, 0x70)
 			if z.Update == nil {
@@ -543,7 +555,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "de"
 			o = append(o, 0xa2, 0x64, 0x65)
 			if z.Delete == nil {
@@ -556,7 +568,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "un"
 			o = append(o, 0xa2, 0x75, 0x6e)
 			if z.Unpin == nil {
@@ -579,7 +591,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "rt"
 			o = append(o, 0xa2, 0x72, 0x74)
 			if z.Restore == nil {
@@ -609,7 +621,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "im"
 			o = append(o, 0xa2, 0x69, 0x6d)
 			if z.Import == nil {
@@ -622,7 +634,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "rr"
 			o = append(o, 0xa2, 0x72, 0x72)
 			if z.EndRestoreWindow == nil {
@@ -635,7 +647,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			if z.Purge == nil {
@@ -648,7 +660,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "co"
 			o = append(o, 0xa2, 0x63, 0x6f)
 			if z.Commit == nil {
@@ -661,17 +673,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "os"
 			o = append(o, 0xa2, 0x6f, 0x73)
 			o = msgp.AppendUint64(o, z.OpenStage)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "ds"
 			o = append(o, 0xa2, 0x64, 0x73)
 			o = msgp.AppendUint64(o, z.DiscardStage)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "rs"
 			o = append(o, 0xa2, 0x72, 0x73)
 			if z.Resolve == nil {
@@ -684,7 +696,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "rv"
 			o = append(o, 0xa2, 0x72, 0x76)
 			if z.Revoke == nil {
@@ -697,7 +709,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "dt"
 			o = append(o, 0xa2, 0x64, 0x74)
 			if z.Derive == nil {
@@ -723,31 +735,31 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Derive.ExpiresAt)
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "fa"
 			o = append(o, 0xa2, 0x66, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AppendEvents)))
-			for za0004 := range z.AppendEvents {
-				if z.AppendEvents[za0004] == nil {
+			for za0005 := range z.AppendEvents {
+				if z.AppendEvents[za0005] == nil {
 					o = msgp.AppendNil(o)
 				} else {
-					o, err = z.AppendEvents[za0004].MarshalMsg(o)
+					o, err = z.AppendEvents[za0005].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "AppendEvents", za0004)
+						err = msgp.WrapError(err, "AppendEvents", za0005)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "fk"
 			o = append(o, 0xa2, 0x66, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.TrimOutbox)))
-			for za0005 := range z.TrimOutbox {
-				o = msgp.AppendUint64(o, z.TrimOutbox[za0005])
+			for za0006 := range z.TrimOutbox {
+				o = msgp.AppendUint64(o, z.TrimOutbox[za0006])
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.Recovery == nil {
@@ -766,75 +778,75 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Recovery.Phase))
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
-			for za0006 := range z.RestorePins {
-				o, err = z.RestorePins[za0006].MarshalMsg(o)
+			for za0007 := range z.RestorePins {
+				o, err = z.RestorePins[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0006)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "ra"
-			o = append(o, 0xa2, 0x72, 0x61)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
-			for za0007 := range z.RecordPins {
-				o, err = z.RecordPins[za0007].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0007)
+					err = msgp.WrapError(err, "RestorePins", za0007)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "ml"
-			o = append(o, 0xa2, 0x6d, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
-			for za0008 := range z.MarkLost {
-				// map header, size 2
-				// string "r"
-				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.MarkLost[za0008].Repo.MarshalMsg(o)
+			// string "ra"
+			o = append(o, 0xa2, 0x72, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
+			for za0008 := range z.RecordPins {
+				o, err = z.RecordPins[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0008, "Repo")
-					return
-				}
-				// string "b"
-				o = append(o, 0xa1, 0x62)
-				o, err = z.MarkLost[za0008].Extent.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0008, "Extent")
+					err = msgp.WrapError(err, "RecordPins", za0008)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "ul"
-			o = append(o, 0xa2, 0x75, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
-			for za0009 := range z.ClearLost {
+			// string "ml"
+			o = append(o, 0xa2, 0x6d, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
+			for za0009 := range z.MarkLost {
 				// map header, size 2
 				// string "r"
 				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.ClearLost[za0009].Repo.MarshalMsg(o)
+				o, err = z.MarkLost[za0009].Repo.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0009, "Repo")
+					err = msgp.WrapError(err, "MarkLost", za0009, "Repo")
 					return
 				}
 				// string "b"
 				o = append(o, 0xa1, 0x62)
-				o, err = z.ClearLost[za0009].Extent.MarshalMsg(o)
+				o, err = z.MarkLost[za0009].Extent.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0009, "Extent")
+					err = msgp.WrapError(err, "MarkLost", za0009, "Extent")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+			// string "ul"
+			o = append(o, 0xa2, 0x75, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
+			for za0010 := range z.ClearLost {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o, err = z.ClearLost[za0010].Repo.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0010, "Repo")
+					return
+				}
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o, err = z.ClearLost[za0010].Extent.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0010, "Extent")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "hr"
 			o = append(o, 0xa2, 0x68, 0x72)
 			if z.ReviewLineage == nil {
@@ -847,7 +859,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "hz"
 			o = append(o, 0xa2, 0x68, 0x7a)
 			if z.FreezeLineage == nil {
@@ -860,7 +872,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "hf"
 			o = append(o, 0xa2, 0x68, 0x66)
 			if z.FinishReview == nil {
@@ -897,7 +909,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "hc"
 			o = append(o, 0xa2, 0x68, 0x63)
 			if z.FinishCollection == nil {
@@ -910,7 +922,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "hm"
 			o = append(o, 0xa2, 0x68, 0x6d)
 			if z.MarkGarbage == nil {
@@ -923,29 +935,29 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "hl"
 			o = append(o, 0xa2, 0x68, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLostLayers)))
-			for za0010 := range z.MarkLostLayers {
+			for za0011 := range z.MarkLostLayers {
 				// map header, size 2
 				// string "f"
 				o = append(o, 0x82, 0xa1, 0x66)
-				o, err = z.MarkLostLayers[za0010].Fork.MarshalMsg(o)
+				o, err = z.MarkLostLayers[za0011].Fork.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLostLayers", za0010, "Fork")
+					err = msgp.WrapError(err, "MarkLostLayers", za0011, "Fork")
 					return
 				}
 				// string "l"
 				o = append(o, 0xa1, 0x6c)
-				o, err = z.MarkLostLayers[za0010].Layer.MarshalMsg(o)
+				o, err = z.MarkLostLayers[za0011].Layer.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLostLayers", za0010, "Layer")
+					err = msgp.WrapError(err, "MarkLostLayers", za0011, "Layer")
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "ct"
 			o = append(o, 0xa2, 0x63, 0x74)
 			if z.AddClonedTips == nil {
@@ -982,17 +994,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1123,6 +1135,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "fl":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForwardedLandings")
+				return
+			}
+			if cap(z.ForwardedLandings) >= int(zb0005) {
+				z.ForwardedLandings = (z.ForwardedLandings)[:zb0005]
+			} else {
+				z.ForwardedLandings = make([]int, zb0005)
+			}
+			for za0004 := range z.ForwardedLandings {
+				z.ForwardedLandings[za0004], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForwardedLandings", za0004)
+					return
+				}
+			}
 		case "cr":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1202,14 +1233,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Update == nil {
 					z.Update = new(Update)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Update")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Update")
@@ -1265,14 +1296,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Unpin == nil {
 					z.Unpin = new(PinKey)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Unpin")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Unpin")
@@ -1311,14 +1342,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Restore == nil {
 					z.Restore = new(Restore)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Restore")
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Restore")
@@ -1471,14 +1502,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Derive == nil {
 					z.Derive = new(Derivation)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Derive")
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Derive")
@@ -1513,51 +1544,51 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "fa":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AppendEvents")
 				return
 			}
-			if cap(z.AppendEvents) >= int(zb0009) {
-				z.AppendEvents = (z.AppendEvents)[:zb0009]
+			if cap(z.AppendEvents) >= int(zb0010) {
+				z.AppendEvents = (z.AppendEvents)[:zb0010]
 			} else {
-				z.AppendEvents = make([]*OutboxEvent, zb0009)
+				z.AppendEvents = make([]*OutboxEvent, zb0010)
 			}
-			for za0004 := range z.AppendEvents {
+			for za0005 := range z.AppendEvents {
 				if msgp.IsNil(bts) {
 					bts, err = msgp.ReadNilBytes(bts)
 					if err != nil {
 						return
 					}
-					z.AppendEvents[za0004] = nil
+					z.AppendEvents[za0005] = nil
 				} else {
-					if z.AppendEvents[za0004] == nil {
-						z.AppendEvents[za0004] = new(OutboxEvent)
+					if z.AppendEvents[za0005] == nil {
+						z.AppendEvents[za0005] = new(OutboxEvent)
 					}
-					bts, err = z.AppendEvents[za0004].UnmarshalMsg(bts)
+					bts, err = z.AppendEvents[za0005].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AppendEvents", za0004)
+						err = msgp.WrapError(err, "AppendEvents", za0005)
 						return
 					}
 				}
 			}
 		case "fk":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrimOutbox")
 				return
 			}
-			if cap(z.TrimOutbox) >= int(zb0010) {
-				z.TrimOutbox = (z.TrimOutbox)[:zb0010]
+			if cap(z.TrimOutbox) >= int(zb0011) {
+				z.TrimOutbox = (z.TrimOutbox)[:zb0011]
 			} else {
-				z.TrimOutbox = make([]uint64, zb0010)
+				z.TrimOutbox = make([]uint64, zb0011)
 			}
-			for za0005 := range z.TrimOutbox {
-				z.TrimOutbox[za0005], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0006 := range z.TrimOutbox {
+				z.TrimOutbox[za0006], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "TrimOutbox", za0005)
+					err = msgp.WrapError(err, "TrimOutbox", za0006)
 					return
 				}
 			}
@@ -1572,14 +1603,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recovery == nil {
 					z.Recovery = new(Recovery)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recovery")
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Recovery")
@@ -1594,13 +1625,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "p":
 						{
-							var zb0012 uint8
-							zb0012, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0013 uint8
+							zb0013, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Recovery", "Phase")
 								return
 							}
-							z.Recovery.Phase = RecoveryPhase(zb0012)
+							z.Recovery.Phase = RecoveryPhase(zb0013)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -1612,134 +1643,134 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "rp":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RestorePins")
 				return
 			}
-			if cap(z.RestorePins) >= int(zb0013) {
-				z.RestorePins = (z.RestorePins)[:zb0013]
+			if cap(z.RestorePins) >= int(zb0014) {
+				z.RestorePins = (z.RestorePins)[:zb0014]
 			} else {
-				z.RestorePins = make([]PinClaim, zb0013)
+				z.RestorePins = make([]PinClaim, zb0014)
 			}
-			for za0006 := range z.RestorePins {
-				bts, err = z.RestorePins[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.RestorePins {
+				bts, err = z.RestorePins[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0006)
+					err = msgp.WrapError(err, "RestorePins", za0007)
 					return
 				}
 			}
 		case "ra":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecordPins")
 				return
 			}
-			if cap(z.RecordPins) >= int(zb0014) {
-				z.RecordPins = (z.RecordPins)[:zb0014]
+			if cap(z.RecordPins) >= int(zb0015) {
+				z.RecordPins = (z.RecordPins)[:zb0015]
 			} else {
-				z.RecordPins = make([]PinClaim, zb0014)
+				z.RecordPins = make([]PinClaim, zb0015)
 			}
-			for za0007 := range z.RecordPins {
-				bts, err = z.RecordPins[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.RecordPins {
+				bts, err = z.RecordPins[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0007)
+					err = msgp.WrapError(err, "RecordPins", za0008)
 					return
 				}
 			}
 		case "ml":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLost")
 				return
 			}
-			if cap(z.MarkLost) >= int(zb0015) {
-				z.MarkLost = (z.MarkLost)[:zb0015]
+			if cap(z.MarkLost) >= int(zb0016) {
+				z.MarkLost = (z.MarkLost)[:zb0016]
 			} else {
-				z.MarkLost = make([]ExtentKey, zb0015)
+				z.MarkLost = make([]ExtentKey, zb0016)
 			}
-			for za0008 := range z.MarkLost {
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0009 := range z.MarkLost {
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0008)
+					err = msgp.WrapError(err, "MarkLost", za0009)
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "MarkLost", za0008)
+						err = msgp.WrapError(err, "MarkLost", za0009)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "r":
-						bts, err = z.MarkLost[za0008].Repo.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0009].Repo.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0008, "Repo")
+							err = msgp.WrapError(err, "MarkLost", za0009, "Repo")
 							return
 						}
 					case "b":
-						bts, err = z.MarkLost[za0008].Extent.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0009].Extent.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0008, "Extent")
+							err = msgp.WrapError(err, "MarkLost", za0009, "Extent")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0008)
+							err = msgp.WrapError(err, "MarkLost", za0009)
 							return
 						}
 					}
 				}
 			}
 		case "ul":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClearLost")
 				return
 			}
-			if cap(z.ClearLost) >= int(zb0017) {
-				z.ClearLost = (z.ClearLost)[:zb0017]
+			if cap(z.ClearLost) >= int(zb0018) {
+				z.ClearLost = (z.ClearLost)[:zb0018]
 			} else {
-				z.ClearLost = make([]ExtentKey, zb0017)
+				z.ClearLost = make([]ExtentKey, zb0018)
 			}
-			for za0009 := range z.ClearLost {
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0010 := range z.ClearLost {
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0009)
+					err = msgp.WrapError(err, "ClearLost", za0010)
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "ClearLost", za0009)
+						err = msgp.WrapError(err, "ClearLost", za0010)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "r":
-						bts, err = z.ClearLost[za0009].Repo.UnmarshalMsg(bts)
+						bts, err = z.ClearLost[za0010].Repo.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0009, "Repo")
+							err = msgp.WrapError(err, "ClearLost", za0010, "Repo")
 							return
 						}
 					case "b":
-						bts, err = z.ClearLost[za0009].Extent.UnmarshalMsg(bts)
+						bts, err = z.ClearLost[za0010].Extent.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0009, "Extent")
+							err = msgp.WrapError(err, "ClearLost", za0010, "Extent")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0009)
+							err = msgp.WrapError(err, "ClearLost", za0010)
 							return
 						}
 					}
@@ -1790,14 +1821,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishReview == nil {
 					z.FinishReview = new(HousekeepingTask)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishReview")
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishReview")
@@ -1866,48 +1897,48 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "hl":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLostLayers")
 				return
 			}
-			if cap(z.MarkLostLayers) >= int(zb0020) {
-				z.MarkLostLayers = (z.MarkLostLayers)[:zb0020]
+			if cap(z.MarkLostLayers) >= int(zb0021) {
+				z.MarkLostLayers = (z.MarkLostLayers)[:zb0021]
 			} else {
-				z.MarkLostLayers = make([]LostLayer, zb0020)
+				z.MarkLostLayers = make([]LostLayer, zb0021)
 			}
-			for za0010 := range z.MarkLostLayers {
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0011 := range z.MarkLostLayers {
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLostLayers", za0010)
+					err = msgp.WrapError(err, "MarkLostLayers", za0011)
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "MarkLostLayers", za0010)
+						err = msgp.WrapError(err, "MarkLostLayers", za0011)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "f":
-						bts, err = z.MarkLostLayers[za0010].Fork.UnmarshalMsg(bts)
+						bts, err = z.MarkLostLayers[za0011].Fork.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLostLayers", za0010, "Fork")
+							err = msgp.WrapError(err, "MarkLostLayers", za0011, "Fork")
 							return
 						}
 					case "l":
-						bts, err = z.MarkLostLayers[za0010].Layer.UnmarshalMsg(bts)
+						bts, err = z.MarkLostLayers[za0011].Layer.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLostLayers", za0010, "Layer")
+							err = msgp.WrapError(err, "MarkLostLayers", za0011, "Layer")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLostLayers", za0010)
+							err = msgp.WrapError(err, "MarkLostLayers", za0011)
 							return
 						}
 					}
@@ -1924,14 +1955,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AddClonedTips == nil {
 					z.AddClonedTips = new(ClonedTips)
 				}
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AddClonedTips")
 					return
 				}
-				for zb0022 > 0 {
-					zb0022--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AddClonedTips")
@@ -2015,7 +2046,7 @@ func (z *Command) Msgsize() (s int) {
 	for za0003 := range z.PushSteps {
 		s += z.PushSteps[za0003].Msgsize()
 	}
-	s += 3
+	s += 3 + msgp.ArrayHeaderSize + (len(z.ForwardedLandings) * (msgp.IntSize)) + 3
 	if z.Create == nil {
 		s += msgp.NilSize
 	} else {
@@ -2106,11 +2137,11 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 2 + z.Derive.Issuer.Msgsize() + 2 + z.Derive.Derived.Msgsize() + 2 + msgp.Int64Size
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0004 := range z.AppendEvents {
-		if z.AppendEvents[za0004] == nil {
+	for za0005 := range z.AppendEvents {
+		if z.AppendEvents[za0005] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.AppendEvents[za0004].Msgsize()
+			s += z.AppendEvents[za0005].Msgsize()
 		}
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.TrimOutbox) * (msgp.Uint64Size)) + 3
@@ -2120,20 +2151,20 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 2 + z.Recovery.Epoch.Msgsize() + 2 + msgp.Uint8Size
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0006 := range z.RestorePins {
-		s += z.RestorePins[za0006].Msgsize()
+	for za0007 := range z.RestorePins {
+		s += z.RestorePins[za0007].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0007 := range z.RecordPins {
-		s += z.RecordPins[za0007].Msgsize()
+	for za0008 := range z.RecordPins {
+		s += z.RecordPins[za0008].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0008 := range z.MarkLost {
-		s += 1 + 2 + z.MarkLost[za0008].Repo.Msgsize() + 2 + z.MarkLost[za0008].Extent.Msgsize()
+	for za0009 := range z.MarkLost {
+		s += 1 + 2 + z.MarkLost[za0009].Repo.Msgsize() + 2 + z.MarkLost[za0009].Extent.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0009 := range z.ClearLost {
-		s += 1 + 2 + z.ClearLost[za0009].Repo.Msgsize() + 2 + z.ClearLost[za0009].Extent.Msgsize()
+	for za0010 := range z.ClearLost {
+		s += 1 + 2 + z.ClearLost[za0010].Repo.Msgsize() + 2 + z.ClearLost[za0010].Extent.Msgsize()
 	}
 	s += 3
 	if z.ReviewLineage == nil {
@@ -2166,8 +2197,8 @@ func (z *Command) Msgsize() (s int) {
 		s += z.MarkGarbage.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0010 := range z.MarkLostLayers {
-		s += 1 + 2 + z.MarkLostLayers[za0010].Fork.Msgsize() + 2 + z.MarkLostLayers[za0010].Layer.Msgsize()
+	for za0011 := range z.MarkLostLayers {
+		s += 1 + 2 + z.MarkLostLayers[za0011].Fork.Msgsize() + 2 + z.MarkLostLayers[za0011].Layer.Msgsize()
 	}
 	s += 3
 	if z.AddClonedTips == nil {

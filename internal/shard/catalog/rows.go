@@ -27,10 +27,12 @@ const (
 	importTable            = "I" // key and nonce of an import -> importRow
 	derivationTable        = "k" // issuing token id, derived token id -> numberRow (unused)
 	labelTable             = "l" // KEY=VALUE, NUL, name -> numberRow (unused)
+	forwardedLandingTable  = "L" // repository id, token id, hash of the updates -> ForwardedLanding
 	housekeepingTable      = "m" // time of a garbage mark or 0, repository id -> numberRow (log index of the last request)
 	nameTable              = "n" // name -> model.RepoID
 	restorableTable        = "o" // name, NUL, ^DeletedIndex -> model.RepoID
 	pinTable               = "p" // parent id, fork id, and the seq of an update pin -> Pin
+	pusherTable            = "P" // token id, name -> Pusher
 	pinnedSeqTable         = "q" // repository id, seq -> numberRow (pin count)
 	repositoryTable        = "r" // repository id -> model.Repository
 	stageTable             = "s" // log index -> numberRow (nonce)
@@ -67,6 +69,29 @@ type Tombstone struct {
 	Name         string            `msg:"n"`
 	LastEventSeq uint64            `msg:"s"`
 	Epochs       model.EpochStarts `msg:"e,omitempty"`
+}
+
+// Pusher summarizes the logged steps of one token on one name, for an owner that has not cached them.
+type Pusher struct {
+	// The tag and the sequence numbers are those of Repo in Epoch.
+	Epoch model.RecoveryEpoch `msg:"e"`
+	Repo  model.RepoID        `msg:"r"`
+	// Tag has been that of new advertisements since TagSeq. It is model.NoTag if no step has determined it.
+	Tag    model.AdvertisementTag `msg:"g"`
+	TagSeq uint64                 `msg:"q,omitempty"`
+	// HasPush is set if a push was applied. LastPushSeq is the highest Seq of one.
+	HasPush     bool   `msg:"p,omitempty"`
+	LastPushSeq uint64 `msg:"s,omitempty"`
+	// OtherPushExpiresAt is 0 unless the token has recently pushed to another repository of the name.
+	OtherPushExpiresAt int64 `msg:"o,omitempty"`
+	ExpiresAt          int64 `msg:"x"`
+}
+
+// ForwardedLanding is an applied landing that a proxy may resend. No ref event names its source commit.
+type ForwardedLanding struct {
+	Epoch           model.RecoveryEpoch `msg:"e"`
+	AppliedAfterSeq uint64              `msg:"s"`
+	ExpiresAt       int64               `msg:"x"`
 }
 
 // lastExpiryRow is the Outcome of an Expire.

@@ -215,6 +215,9 @@ func (l leader) newCommitCommand(state *model.RepoState, batch []*queuedWrite, p
 			}
 			commit.Pushes = append(commit.Pushes, push)
 			if write.origin != nil && write.origin.isLogged {
+				if write.origin.isForwardedLanding {
+					command.ForwardedLandings = append(command.ForwardedLandings, len(command.PushSteps))
+				}
 				command.PushSteps = append(command.PushSteps, write.origin.step)
 			}
 		}

@@ -30,10 +30,17 @@ func (l leader) needsLogEntry(state *model.RepoState, record *pusherRecord, isFo
 
 // recordPushAdvertisement must follow the listing of the refs. It sets the tag and the log index of response.
 func (l leader) recordPushAdvertisement(ctx context.Context, id model.RepoID, call *shardapi.AdvertiseCall, response *shardapi.AdvertiseResponse) error {
-	var repository *model.Repository
-	err := l.viewCatalog(ctx, func(c *catalog.Catalog) (err error) {
+	var state *model.RepoState
+	var step model.PushStep
+	var stored catalog.Pusher
+	err := l.viewCatalog(ctx, func(c *catalog.Catalog) error {
 		response.Index = c.GetAppliedIndex()
-		repository, err = c.GetLiveRepository(id)
+		repository, err := c.GetLiveRepository(id)
+		if err == nil {
+			state = new(repository.GetActorState())
+			step = l.newPushStep(state, &call.Target)
+			stored = c.GetPusher(&step)
+		}
 		return err
 	})
 	if status.GetCode(err) == status.NotFound {
@@ -41,15 +48,15 @@ func (l leader) recordPushAdvertisement(ctx context.Context, id model.RepoID, ca
 	} else if err != nil {
 		return err
 	}
-	state, isLogged, hasPush := new(repository.GetActorState()), false, false
-	step := l.newPushStep(state, &call.Target)
+	isLogged, hasPush := false, false
 	step.AdvertisementID = rand.Uint64() | 1
 	l.service.resends.pushers.updateRecord(&step, func(record *pusherRecord) {
 		record.enterTerm(l.term, state.Seq)
+		record.mergeStored(&stored)
 		isLogged = l.needsLogEntry(state, record, call.Client.IsForwarded)
 		if call.Client.EchoesTag && state.Format == object.SHA1 {
 			step.Tag, step.TagSeq = record.tag, record.tagSeq
-			hasPush = len(record.pushes) > 0 && record.lastPushSeq >= record.tagSeq
+			hasPush = (record.hasStoredPush || len(record.pushes) > 0) && record.lastPushSeq >= record.tagSeq
 		}
 	})
 	if hasPush {

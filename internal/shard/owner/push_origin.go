@@ -6,6 +6,7 @@ import (
 
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 )
 
@@ -13,14 +14,20 @@ import (
 type pushOrigin struct {
 	step     model.PushStep
 	isLogged bool
+	// isForwardedLanding is set for a push with a landing that came through an HTTP proxy.
+	isForwardedLanding bool
 	// consumed is the advertisement that the push took from the record. Its id is 0 if there was none.
 	consumed pushAdvertisement
 	// advertisedSeq is the newest sequence number at which the refs may have been advertised to the push, or 0.
 	advertisedSeq uint64
 	// isCopy is set if the record alone forbids the push.
 	isCopy bool
+	// isUnrecorded is set for such a copy if the record has no receivedPush that counts it.
+	isUnrecorded bool
 	// hasPrevious is set if an earlier push of the same updates with the same token may have been applied.
 	hasPrevious bool
+	// hasLanded is set if that push is known to have been applied, and its only update is a landing.
+	hasLanded bool
 	// If there is a sign of an original, a search must cover the effects after requiredSeq. Otherwise it is step.Seq.
 	requiredSeq uint64
 	// The original of a landing is in (landedAfterSeq, landedUntilSeq].
@@ -45,21 +52,39 @@ func hashUpdates(updates []model.RefUpdate) uint64 {
 }
 
 // beginPush records that request is about to be decided on state.
-func (l leader) beginPush(state *model.RepoState, request *shardapi.PushRequest) *pushOrigin {
+func (l leader) beginPush(state *model.RepoState, request *shardapi.PushRequest) (*pushOrigin, error) {
 	origin := &pushOrigin{step: l.newPushStep(state, &request.Target), requiredSeq: state.Seq}
 	origin.step.UpdatesHash, origin.step.AppliedAfterSeq = hashUpdates(request.Updates), state.Seq
+	origin.isForwardedLanding = request.IsForwarded && slices.ContainsFunc(request.Updates, protocol.IsLanding)
+	var stored catalog.Pusher
+	var landing *catalog.ForwardedLanding
+	err := l.replica.ViewCatalog(func(c *catalog.Catalog) error {
+		stored = c.GetPusher(&origin.step)
+		if origin.isForwardedLanding {
+			landing = c.GetForwardedLanding(&origin.step)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	l.service.resends.pushers.updateRecord(&origin.step, func(record *pusherRecord) {
 		record.enterTerm(l.term, state.Seq)
+		record.mergeStored(&stored)
+		record.restoreLanding(origin.step, landing)
 		origin.isLogged = l.needsLogEntry(state, record, request.IsForwarded)
 		origin.readRecord(record, request)
 		if !origin.isCopy && !origin.hasPrevious {
 			record.putPush(&origin.step)
 		}
-		push := &record.pushes[record.findPush(origin.step.UpdatesHash)]
-		push.advertisedSeq = origin.advertisedSeq
-		push.undecidedCount++
+		if index := record.findPush(origin.step.UpdatesHash); index >= 0 {
+			record.pushes[index].advertisedSeq = origin.advertisedSeq
+			record.pushes[index].undecidedCount++
+		} else {
+			origin.isUnrecorded = true
+		}
 	})
-	return origin
+	return origin, nil
 }
 
 // readRecord consumes an advertisement of record for request, and sets the fields that follow o.isLogged.
@@ -74,9 +99,12 @@ func (o *pushOrigin) readRecord(record *pusherRecord, request *shardapi.PushRequ
 	}
 	isRepeated := previous.repository == record.repository
 	o.hasPrevious = isRepeated && (previous.isApplied || previous.undecidedCount != 0)
-	if isRepeated { // A proxy's copy can overtake the original, and the client has then been told of the rejection.
+	switch {
+	case isRepeated: // A proxy's copy can overtake the original, and the client has then been told of the rejection.
 		o.isCopy = request.IsForwarded && previous.isRejected && (lacksAdvertisement || o.consumed.seq < previous.seq)
-	} else {
+	case previous.updatesHash == 0: // The record may have lost the original, and the events of its repository are out of reach.
+		o.isCopy = request.IsForwarded && lacksAdvertisement && record.hasStoredOtherPush
+	default:
 		o.isCopy = previous.repository.repo != o.step.Repo && lacksAdvertisement && (previous.hasAdvertisement || previous.isApplied && request.IsForwarded)
 	}
 	switch {
@@ -94,7 +122,7 @@ func (o *pushOrigin) readRecord(record *pusherRecord, request *shardapi.PushRequ
 	case o.hasPrevious:
 		o.requiredSeq, o.landedAfterSeq, o.landedUntilSeq = previous.seq, previous.seq, ^uint64(0)
 		if slices.ContainsFunc(request.Updates, protocol.IsLanding) {
-			o.step.AppliedAfterSeq = previous.seq
+			o.step.AppliedAfterSeq, o.hasLanded = previous.seq, previous.isApplied && len(request.Updates) == 1
 		}
 	case request.HasMarker || request.IsForwarded && lacksAdvertisement && o.isLogged: // Without the log, every failover loses the advertisement.
 		o.requiredSeq = 0
@@ -120,7 +148,7 @@ func (c *pusherCache) cancelPush(origin *pushOrigin, mayBeApplied bool) {
 		if origin.consumed.id != 0 {
 			record.addAdvertisement(origin.consumed)
 		}
-		if index := record.findPush(origin.step.UpdatesHash); index >= 0 && !mayBeApplied {
+		if index := record.findPush(origin.step.UpdatesHash); index >= 0 && !mayBeApplied && !origin.isUnrecorded {
 			record.pushes[index].undecidedCount--
 		}
 	})

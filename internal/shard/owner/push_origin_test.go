@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/git/object"
@@ -255,6 +256,24 @@ func TestPush_copyIsNotAppliedWhileAnUntaggedCommandOfItsTokenIsPending(t *testi
 	})
 }
 
+// In both histories the owner receives the same advertisement calls and the same pushes, so it cannot apply only the repetition.
+func TestPush_copyAndRepetitionAreIdenticalAfterTwoInversionsOfTheTag(t *testing.T) {
+	t.Parallel()
+	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
+	var original shardapi.PushRequest
+	for index, prefix := range []string{"lock", "other"} {
+		request := p.beginCommand(true, newTagUpdates(prefix, 1, tip)...)
+		require.Empty(t, p.sendPush(request))
+		p.withNewToken().requireCommand(invertUpdates(request.Updates)...)
+		if index == 0 {
+			original = request
+		}
+	}
+	repetition := p.beginCommand(true, original.Updates...)
+	require.Equal(t, original, repetition)
+	require.Empty(t, p.sendPush(repetition))
+}
+
 // The owner would have received the same requests from a dry run, a push, and the copy of that push.
 func TestPush_loserOfAnIdenticalUpdateWithTheSameTokenIsRejected(t *testing.T) {
 	t.Parallel()
@@ -441,13 +460,62 @@ func TestPush_copyDoesNotReachTheNextRepositoryAfterARestart(t *testing.T) {
 	request := p.beginCommand(true, original.Updates...)
 	request.Pack = original.Pack
 	require.Empty(t, p.sendPush(request))
-	requireCommand(t, n.waitForLeader(1), catalog.Command{Delete: &n.getState(p.target).ID})
-	n.createTarget(p.target.Name)
+	for range 2 {
+		requireCommand(t, n.waitForLeader(1), catalog.Command{Delete: &n.getState(p.target).ID})
+		n.createTarget(p.target.Name)
+		for range 2 {
+			n.resends.pushers.records.Purge()
+			p.requireCopy(request)
+			p.beginCommand(true)
+			p.requireCopy(request)
+		}
+	}
+	repetition := p.beginCommand(true, original.Updates...)
+	repetition.Pack = original.Pack
+	require.Empty(t, p.sendPush(repetition))
+}
+
+func TestPush_copyDoesNotUseALaterAdvertisementAfterARestart(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p, tip := createRewoundRepository(n, "a/b")
+	request := p.beginCommand(true, newTagUpdates("", 1, tip)...)
+	require.Empty(t, p.sendPush(request))
+	p.withNewToken().requireCommand(invertUpdates(request.Updates)...)
 	n.resends.pushers.records.Purge()
-	result := p.sendPush(request)
-	knownbug.ExpectFailure(t, "a proxy's copy of a push is applied after a restart of the owner", func(t require.TestingT) {
-		require.Contains(t, result, protocol.PossibleCopyReason)
-	})
+	repetition := p.beginCommand(true, request.Updates...)
+	p.requireCopy(request)
+	require.Empty(t, p.sendPush(repetition))
+}
+
+// The copy consumes the advertisement of another command of its token, and no event names the source of a landing.
+func TestPush_copyOfALandingIsNeitherRejectedNorAppliedAfterARestart(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	for _, name := range []string{"collected", "rewound"} {
+		p, tip := createRewoundRepository(n, "a/"+name)
+		request := p.newLanding(tip)
+		p.sendPush(request)
+		n.resends.pushers.records.Purge()
+		p.beginCommand(true)
+		if name == "collected" {
+			request.Pack = request.Pack[:len(request.Pack)-1]
+		} else {
+			p.withNewToken().requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: request.Updates[0].New, New: tip})
+		}
+		assert.Contains(t, p.sendPush(request), protocol.PossibleCopyReason, name)
+	}
+}
+
+func TestPush_newForwardedPushSucceedsAcrossARestart(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p, tip := createRewoundRepository(n, "a/b")
+	for _, prefix := range []string{"first", "second"} {
+		request := p.beginCommand(true, newTagUpdates(prefix, 1, tip)...)
+		n.resends.pushers.records.Purge()
+		require.Empty(t, p.sendPush(request))
+	}
 }
 
 func TestPush_copyDoesNotUseTheAdvertisementOfARejectedPushAfterAFailover(t *testing.T) {

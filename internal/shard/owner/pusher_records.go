@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
 )
 
 // maxPusherEntries bounds both the unused advertisements and the pushes of a pusherRecord.
@@ -54,6 +55,8 @@ type pusherRecord struct {
 	tagSeq uint64
 	// lastPushSeq is the highest Seq of a push.
 	lastPushSeq uint64
+	// hasStoredPush and hasStoredOtherPush are set if the catalog shows a push to repository, or to another one. pushes may lack it.
+	hasStoredPush, hasStoredOtherPush bool
 	// newestSeqs has the sequence number of the newest advertisement with each tag.
 	newestSeqs [model.FormatOmitted + 1]uint64
 	// unused lists the advertisements that no push has consumed.
@@ -78,8 +81,28 @@ func (r *pusherRecord) enterTerm(term, seq uint64) {
 	}
 }
 
+// mergeStored restores what r loses in a restart, an eviction or the installation of a snapshot.
+func (r *pusherRecord) mergeStored(stored *catalog.Pusher) {
+	if stored.Tag != model.NoTag {
+		r.tag, r.tagSeq = stored.Tag, stored.TagSeq
+	}
+	r.hasStoredPush, r.hasStoredOtherPush = stored.HasPush, stored.OtherPushExpiresAt != 0
+	r.lastPushSeq = max(r.lastPushSeq, stored.LastPushSeq)
+}
+
+// restoreLanding adds landing, which is nil or has the updates of step, unless r has it as applied.
+func (r *pusherRecord) restoreLanding(step model.PushStep, landing *catalog.ForwardedLanding) {
+	if landing == nil || landing.Epoch != step.Epoch {
+		return
+	}
+	if index := r.findPush(step.UpdatesHash); index < 0 || !r.pushes[index].isApplied || r.pushes[index].repository != r.repository {
+		step.Seq, step.AppliedAfterSeq = landing.AppliedAfterSeq, landing.AppliedAfterSeq
+		r.putPush(&step).isApplied = true
+	}
+}
+
 func (r *pusherRecord) hasPushToOtherRepository() bool {
-	return slices.ContainsFunc(r.pushes, func(push receivedPush) bool { return push.repository.repo != r.repository.repo })
+	return r.hasStoredOtherPush || slices.ContainsFunc(r.pushes, func(push receivedPush) bool { return push.repository.repo != r.repository.repo })
 }
 
 func (r *pusherRecord) addAdvertisement(added pushAdvertisement) {

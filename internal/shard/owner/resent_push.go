@@ -92,7 +92,10 @@ func (l leader) isPossibleCopy(state *model.RepoState, write *queuedWrite, earli
 		return false, nil
 	}
 	if write.origin == nil { // A batch that exceeds the quota is decided again.
-		write.origin = l.beginPush(state, request)
+		var err error
+		if write.origin, err = l.beginPush(state, request); err != nil {
+			return false, err
+		}
 	}
 	if write.origin.isCopy {
 		return true, nil
@@ -258,6 +261,11 @@ func (l leader) checkRejections(ctx context.Context, request *shardapi.PushReque
 			}
 			search.requiredSeq = origin.requiredSeq
 			for _, branch := range landedBranches {
+				if origin.hasLanded && request.IsForwarded { // origin.advertisedSeq may be that of a later command.
+					if isRewound, err := search.hasRewind(branch, origin.landedAfterSeq); !isRewound || err != nil {
+						return !isRewound, err
+					}
+				}
 				afterSeq := max(origin.landedAfterSeq, origin.advertisedSeq)
 				if isUpdated, _, err := search.findLanding(branch, afterSeq, origin.landedUntilSeq, 0); isUpdated || err != nil {
 					return isUpdated, err
