@@ -7,8 +7,12 @@
 - **Tests:** `TestDatabaseScan_replacesADatabaseFarAheadInADroppedHistory`, `TestCheckpoint_detectsDroppedHistoryOfPrunedVersion`.
 - **Cost:** One scan for each epoch, and a second read of each file's trailer in recovered shards. A lagging replica of such a shard can copy a busy database again.
 
-## Not solved
+## The only survivor had such a file
 
-If the only survivor has installed such a file and has not yet received the log up to it, no disk has the recovered version, and the repository is unreadable.
-Fetching the catalog again until it matches the files need not end for a busy repository. The source would have to keep every version since the exported checkpoint, also collected ones.
-`TestFetchSnapshot_installsTheVersionsOfItsCatalog` is the expected failure.
+If it had installed a snapshot and had not yet received the log after it, no disk had the recovered version, and the repository was unreadable.
+Fetching the catalog again until it matches the files need not end for a busy repository.
+
+- **Fix:** The source sends each database as it was at the exported checkpoint. The receiver keeps the catalog's stream open during its fetch. Until that closes, the source makes a hard link to a file, and records its header and size, before it updates the tables. An export waits for a running checkpoint. If a repair or a failed checkpoint had already advanced the tables, the source writes a checkpoint and fails the fetch once.
+- **Tests:** `TestFetchSnapshot_installsTheVersionsOfItsCatalog`, `TestFetchSnapshot_getsALaterCheckpointIfTheSourceHasPrunedAVersion`.
+- **Cost:** During a transfer the source keeps the old file of each rewritten database, so a collection erases it only afterwards.
+- **Remaining:** A source with under 1 GiB free keeps no old files, because that would end restore windows and stop writes. A repair still copies the newest file, but the file that it replaces was unreadable.

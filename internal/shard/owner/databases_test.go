@@ -1,14 +1,21 @@
 package owner
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/housekeeping"
@@ -18,7 +25,6 @@ import (
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/durable/durabletest"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
@@ -209,21 +215,100 @@ func TestDatabaseScan_replacesADatabaseFarAheadInADroppedHistory(t *testing.T) {
 	require.FileExists(t, repodb.GetPath(follower.directory, lost.ID), "forks may read its pinned versions")
 }
 
+// startSnapshotProxy returns a node that forwards the requests of a snapshot to source, and calls beforeDatabase before each database.
+func (c *testCluster) startSnapshotProxy(source model.NodeID, beforeDatabase func()) model.NodeID {
+	network := c.StartNetwork(c.t, 9)
+	network.HandleHTTP("/", transport.StreamHandler(func(w http.ResponseWriter, request *http.Request) error {
+		if request.Method == http.MethodPost {
+			beforeDatabase()
+		}
+		response, err := network.DoHTTP(source, request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		for buffer := make([]byte, 32<<10); err == nil; {
+			count, readErr := response.Body.Read(buffer)
+			_, err = w.Write(buffer[:count])
+			err = errors.Join(readErr, err, http.NewResponseController(w).Flush())
+		}
+		return nil
+	}))
+	return network.Self()
+}
+
 // A forced recovery directly after the installation needs the versions of the snapshot's catalog.
 func TestFetchSnapshot_installsTheVersionsOfItsCatalog(t *testing.T) {
 	t.Parallel()
+	for name, storedPushCount := range map[string]int{"replaced file": 1, "appended pages": 8} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, []model.NodeID{1, 2})
+			owner, follower := c.startNode(1), c.startNode(2)
+			owner.takeLeadership(follower)
+			target := owner.createTarget("a/b")
+			tip := owner.pushRowExtents(target, object.ID{}, storedPushCount)
+			version := owner.getState(target).GetSnapshot()
+			require.NoError(t, owner.runCheckpoint(owner))
+			require.NoError(t, follower.runCheckpoint(owner))
+			require.NoError(t, repodb.Remove(follower.directory, target.ID))
+
+			var isRequested atomic.Bool
+			resumed, resume := context.WithCancel(t.Context())
+			proxy := c.startSnapshotProxy(owner.network.Self(), func() {
+				isRequested.Store(true)
+				<-resumed.Done()
+			})
+			var fetch errgroup.Group
+			fetch.Go(func() (err error) {
+				for !isRequested.Load() && t.Context().Err() == nil { // A dial can time out on a busy machine.
+					_, _, err = follower.getReplica().FetchSnapshot(t.Context(), proxy)
+				}
+				return err
+			})
+			waitUntil(t, isRequested.Load)
+			owner.pushRowExtents(target, tip, housekeeping.RecentVersionCount)
+			require.NoError(t, owner.runCheckpoint(owner))
+			require.Error(t, repodb.Verify(owner.directory, version))
+			resume()
+			require.NoError(t, fetch.Wait())
+			require.NoError(t, repodb.Verify(filepath.Join(follower.directory, "repos", "incoming-1", "copies"), version))
+			waitUntil(t, func() bool {
+				retained, _ := os.ReadDir(filepath.Join(owner.directory, "repos", "tmp"))
+				return len(retained) == 0
+			})
+		})
+	}
+}
+
+func TestFetchSnapshot_getsALaterCheckpointIfTheSourceHasPrunedAVersion(t *testing.T) {
+	t.Parallel()
 	owner, follower, target, tip := startWithStoredRepository(t)
-	owner.pushCommit(target, tip)
-	require.NoError(t, owner.runCheckpoint(owner))
-	version := owner.getState(target).GetSnapshot()
-	owner.appendDroppedEffects(version) // The source's next checkpoint does that during the transfer.
-	require.NoError(t, repodb.Remove(follower.directory, target.ID))
-	_, install, err := follower.getReplica().FetchSnapshot(t.Context(), owner.network.Self())
+	version, prunedIndex := owner.getState(target).GetSnapshot(), owner.getReplica().GetCheckpoint().Index
+	owner.pushRowExtents(target, tip, housekeeping.RecentVersionCount)
+	latest := owner.getState(target).GetSnapshot()
+	require.NoError(t, follower.runCheckpoint(owner))
+	follower.damageDatabase(target) // The repair makes the owner update its tables without a checkpoint.
+	_, err := follower.ExportRetainedLayer(t.Context(), latest, new(layer.Layer))
 	require.NoError(t, err)
-	require.NoError(t, install())
-	knownbug.ExpectFailure(t, "a copied database has pruned the version of its replica's log", func(t require.TestingT) {
-		require.NoError(t, repodb.Verify(follower.directory, version))
+	require.Error(t, repodb.Verify(owner.directory, version))
+
+	require.NoError(t, repodb.Remove(follower.directory, target.ID))
+	var position multiraft.Position
+	waitUntil(t, func() bool {
+		position, _, err = follower.getReplica().FetchSnapshot(t.Context(), owner.network.Self())
+		return err == nil
 	})
+	require.Greater(t, position.Index, prunedIndex)
+}
+
+// pushRowExtents makes count pushes that a checkpoint cannot append to the journal.
+func (n *testNode) pushRowExtents(target shardapi.Target, tip object.ID, count int) object.ID {
+	for range count {
+		push := newPushCall(target, tip, 3000)
+		requireCall(n, shardapi.Push, push)
+		tip = push.Request.Updates[0].New
+	}
+	return tip
 }
 
 func TestCheckpoint_storesEveryBatchOfEffects(t *testing.T) {

@@ -56,6 +56,8 @@ func (r *Replica) runEarlyCheckpoints() {
 // writeCheckpoint stores the catalog rows last: until then a restart replays the log,
 // and a database that is ahead of the catalog skips what it already has.
 func (r *Replica) writeCheckpoint(ctx context.Context, position multiraft.Position, checkpoint *catalog.Checkpoint) error {
+	r.checkpointMutex.Lock()
+	defer r.checkpointMutex.Unlock()
 	for _, id := range checkpoint.Released {
 		if err := r.removeDatabase(id); err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 // database locked. If the file system refuses to give up the old file, it sets that aside and calls change again.
 func (r *Replica) changeDatabaseEntry(dataDirectory string, id model.RepoID, change func() error) error {
 	mutex := r.lockDatabase(id)
+	r.releaseExportedDatabase(id)
 	err := change()
 	mutex.Unlock()
 	if !durable.IsUnremovable(err) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -145,6 +146,20 @@ func getCopyDirectory(dataDirectory string) string {
 // later, and returns its size. The caller creates and syncs the directory. It returns NotFound
 // only if node has applied the log up to minAppliedIndex.
 func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot, minAppliedIndex uint64, dataDirectory string) (int64, error) {
+	copyContent := func(file io.Writer, content io.Reader) error {
+		_, err := io.Copy(file, content)
+		return err
+	}
+	return r.downloadDatabase(ctx, node, snapshot, minAppliedIndex, copyContent, func(temporaryPath string) error {
+		return r.changeDatabaseEntry(dataDirectory, snapshot.Repo, func() error {
+			return r.renameDownload(snapshot.Repo, temporaryPath, repodb.GetPath(dataDirectory, snapshot.Repo))
+		})
+	})
+}
+
+// downloadDatabase has write fill a temporary file from the database of node, syncs that file and passes it to commit.
+func (r *Replica) downloadDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot, minAppliedIndex uint64,
+	write func(file io.Writer, content io.Reader) error, commit func(temporaryPath string) error) (size int64, err error) {
 	body, err := snapshot.MarshalMsg(nil)
 	if err != nil {
 		return 0, err
@@ -159,7 +174,6 @@ func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot 
 		return 0, err
 	}
 	defer response.Body.Close()
-	path := repodb.GetPath(dataDirectory, snapshot.Repo)
 	copyDirectory := getCopyDirectory(r.config.DataDirectory)
 	if err := os.MkdirAll(copyDirectory, 0o700); err != nil {
 		return 0, err
@@ -169,16 +183,19 @@ func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot 
 		return 0, err
 	}
 	defer os.Remove(file.Name())
-	size, err := io.Copy(file, response.Body)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	content := &io.LimitedReader{R: response.Body, N: math.MaxInt64}
+	if err := errors.Join(write(file, content), file.Sync(), file.Close()); err != nil {
 		return 0, err
 	}
-	return size, r.changeDatabaseEntry(dataDirectory, snapshot.Repo, func() error {
-		if err := repodb.CheckSchemaVersion(r.config.DataDirectory, snapshot.Repo); err != nil {
-			return err
-		}
-		return os.Rename(file.Name(), path)
-	})
+	return math.MaxInt64 - content.N, commit(file.Name())
+}
+
+// renameDownload fails if a later release has written the local database of id.
+func (r *Replica) renameDownload(id model.RepoID, temporaryPath, path string) error {
+	if err := repodb.CheckSchemaVersion(r.config.DataDirectory, id); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
 }
 
 // serveDatabase sends a verified database file that contains the requested snapshot.
@@ -204,7 +221,8 @@ func (s *Store) serveDatabase(w http.ResponseWriter, request *http.Request) erro
 	if err != nil {
 		return err
 	}
-	if appliedSeq := update.Effects.FirstSeq - 1 + uint64(len(update.Effects.Indexes)); appliedSeq < snapshot.Seq {
+	appliedSeq := update.Effects.FirstSeq - 1 + uint64(len(update.Effects.Indexes))
+	if appliedSeq < snapshot.Seq {
 		return status.Errorf(status.Unavailable, "the replica has applied seq %d of repository %s, expected %d", appliedSeq, snapshot.Repo, snapshot.Seq)
 	}
 	// This replica does not repair here: two damaged replicas would wait for each other.
@@ -222,14 +240,10 @@ func (s *Store) serveDatabase(w http.ResponseWriter, request *http.Request) erro
 			return err
 		}
 	}
-	file, err := os.Open(repodb.GetPath(s.config.DataDirectory, snapshot.Repo))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	_, err = io.Copy(w, file)
-	transport.AbortStreamOnError(err)
-	return nil
+	return r.readDatabaseFile(request.Context(), snapshot, minAppliedIndex, appliedSeq, func(content io.Reader) {
+		_, err := io.Copy(w, content)
+		transport.AbortStreamOnError(err)
+	})
 }
 
 func (r *Replica) verifyDatabase(ctx context.Context, snapshot model.Snapshot) error {

@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"gitfleet/internal/model"
@@ -46,21 +49,33 @@ func (r *Replica) sealIncomingDatabases(databases []model.Snapshot, index uint64
 		durable.SyncDirectory(r.getIncomingRoot()), durable.SyncDirectory(filepath.Dir(r.getIncomingRoot())))
 }
 
-// installIncomingDatabases moves the copies that were sealed for index into the shard's directory, and removes all others.
+// installIncomingDatabases moves the whole copies that were sealed for index into the shard's directory.
 func (r *Replica) installIncomingDatabases(index uint64) error {
 	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
 	paths, err := listPaths(r.getSealedDirectory(index))
 	if errors.Is(err, fs.ErrNotExist) {
-		return os.RemoveAll(r.getIncomingRoot())
+		return nil
 	}
 	err = errors.Join(err, repodb.CreateShardDirectory(directory))
 	for path := range paths {
-		err = errors.Join(err, os.Rename(path, filepath.Join(directory, filepath.Base(path))))
+		if name := filepath.Base(path); !strings.Contains(name, "-") { // The others belong to installDelta.
+			err = errors.Join(err, os.Rename(path, filepath.Join(directory, name)))
+		}
 	}
-	if err := errors.Join(err, durable.SyncDirectory(directory)); err != nil {
-		return err
+	return errors.Join(err, durable.SyncDirectory(directory))
+}
+
+// finishInstallation installs the deltas that were sealed for index, removes all incoming files and starts the scan.
+// It writes whole databases, so the caller excludes their other writers but does not hold r.mutex.
+func (r *Replica) finishInstallation(index uint64) {
+	var err error
+	for _, path := range listDeltaPaths(r.getSealedDirectory(index)) {
+		err = cmp.Or(err, r.installDelta(path))
 	}
-	return os.RemoveAll(r.getIncomingRoot())
+	if err := errors.Join(err, os.RemoveAll(r.getIncomingRoot())); err != nil {
+		slog.Error("cannot finish the installation of a snapshot; the scan copies outdated databases again", "shard", r.id, "error", err)
+	}
+	r.databaseScanSignal.Notify()
 }
 
 // runIncomingCleanup removes the files of a snapshot that Raft no longer needs, because they may hold purged data.

@@ -101,16 +101,35 @@ func TestCopyDatabases_keepsAnUnprunedVersionOnALowDisk(t *testing.T) {
 }
 
 func TestCopyDatabases_keepsTheLocalVersionOnALowDisk(t *testing.T) {
-	r, local := copyPrunedDatabase(t, diskspace.MinForExtents-1)
-	knownbug.ExpectFailure(t, "a snapshot on a low disk replaces the local versions before its installation", func(t require.TestingT) {
+	for _, loadedIndex := range []uint64{previousIndex, snapshotIndex} {
+		r, local := copyPrunedDatabase(t, diskspace.MinForExtents-1)
 		require.NoError(t, repodb.Verify(r.config.DataDirectory, local))
-	})
+
+		// A checkpoint of the previous state replaces the local file, and the fetch is resumed without its source.
+		writeDatabase(t, r.config.DataDirectory, local.Repo, local.Seq+1)
+		databases := []model.Snapshot{{Repo: local.Repo, Seq: housekeeping.RecentVersionCount + 1}}
+		r.config.Network = nil
+		require.NoError(t, r.copyDatabases(t.Context(), 1, databases, snapshotIndex))
+		require.NoError(t, r.sealIncomingDatabases(databases, snapshotIndex))
+		require.NoError(t, r.installIncomingDatabases(loadedIndex))
+		r.finishInstallation(loadedIndex)
+
+		expected := map[uint64]model.Snapshot{previousIndex: local, snapshotIndex: databases[0]}[loadedIndex]
+		require.NoError(t, repodb.Verify(r.config.DataDirectory, expected))
+		paths, err := listPaths(repodb.GetShardDirectory(r.config.DataDirectory, r.id))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		require.NoDirExists(t, r.getIncomingRoot())
+	}
 }
 
 func TestCopyDatabases_keepsNoSecondCopyOfAPrunedDatabaseAtMinForWrites(t *testing.T) {
 	r, local := copyPrunedDatabase(t, diskspace.MinForWrites)
 	require.True(t, repodb.IsAhead(r.config.DataDirectory, local))
 	require.NoFileExists(t, repodb.GetPath(r.getIncomingDirectory(), local.Repo))
+	knownbug.ExpectFailure(t, "a snapshot replaces the local versions if the disk has no space for its new pages", func(t require.TestingT) {
+		require.NoError(t, repodb.Verify(r.config.DataDirectory, local))
+	})
 }
 
 func TestCopyDatabases_keepsNoSecondCopyOnALowDisk(t *testing.T) {
@@ -141,6 +160,7 @@ func TestCopyDatabases_takeEffectOnlyWithTheCatalogOfTheirSnapshot(t *testing.T)
 		require.NoFileExists(t, path)
 
 		require.NoError(t, r.installIncomingDatabases(loadedIndex))
+		r.finishInstallation(loadedIndex)
 		_, err := os.Stat(path)
 		require.Equal(t, loadedIndex == snapshotIndex, err == nil)
 		require.NoDirExists(t, r.getIncomingRoot())

@@ -66,6 +66,14 @@ type Replica struct {
 	// fetchMutex is held during FetchSnapshot. fetchEndTime is zero unless a fetch may have left files.
 	fetchMutex   sync.Mutex
 	fetchEndTime time.Time
+	// haveDeltasFilledDisk is guarded by fetchMutex. It is reset when a fetch succeeds.
+	haveDeltasFilledDisk bool
+
+	// checkpointMutex is held while a checkpoint is written.
+	checkpointMutex sync.Mutex
+	// exportMutex is acquired after a database lock.
+	exportMutex sync.Mutex
+	exports     []*checkpointExport
 
 	extents                  pendingExtents
 	extentSignal, scanSignal wait.Signal
@@ -86,6 +94,7 @@ func (s *Store) OpenReplica(host *multiraft.Host, shard model.ShardID, observer 
 		cancel()
 		return nil, err
 	}
+	r.finishInstallation(r.checkpoint.Index)
 	for _, run := range []func(){r.runExtentSync, r.runExtentScans, r.runDatabaseScans, r.runScrub, r.runEarlyCheckpoints, r.runIncomingCleanup} {
 		r.StartTask(run)
 	}
@@ -100,7 +109,7 @@ func (r *Replica) Context() context.Context { return r.ctx }
 // once Context ends. StartTask is called before the replica is given to its host.
 func (r *Replica) StartTask(run func()) { r.background.Go(run) }
 
-// loadCheckpoint resets the catalog to the stored rows. The caller excludes other users of it.
+// loadCheckpoint resets the catalog to the stored rows. The caller excludes other users of it, and then calls finishInstallation.
 func (r *Replica) loadCheckpoint() error {
 	position, err := r.rows.GetPosition()
 	if err != nil {
@@ -111,7 +120,6 @@ func (r *Replica) loadCheckpoint() error {
 	r.extents.reset()
 	r.scanSignal.Notify()
 	r.databaseScan = databaseScanState{isIncomplete: true}
-	r.databaseScanSignal.Notify()
 	if err := r.installIncomingDatabases(position.Index); err != nil {
 		slog.Error("cannot install the databases of a snapshot; the scan copies them again", "shard", r.id, "error", err)
 	}

@@ -40,6 +40,7 @@ func (r *Replica) setRetention(request *actorapi.CheckpointRequest) (err error) 
 
 // updateTables has a worker move the journal and the effects of request into the tables. The caller locks the database.
 func (r *Replica) updateTables(ctx context.Context, request *actorapi.CheckpointRequest) error {
+	r.retainExportedDatabase(request.Repo)
 	err := r.setRetention(request)
 	if err == nil {
 		_, err = worker.Call(ctx, r.config.Workers, request.Repo, actorapi.Checkpoint, request)

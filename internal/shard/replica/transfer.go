@@ -3,11 +3,13 @@ package replica
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,7 +18,6 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/shard/catalogdb"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/status"
@@ -24,7 +25,9 @@ import (
 )
 
 const (
-	catalogPath             = "/catalogs/"
+	catalogPath = "/catalogs/"
+	// retainParameter asks for a checkpointExport. Release 5c1499f neither sends nor reads it.
+	retainParameter         = "retain"
 	databaseCopyConcurrency = 8
 	// databaseCopyRampInterval keeps the copy of a small shard from delaying the syncs of the log.
 	databaseCopyRampInterval = time.Second
@@ -46,8 +49,31 @@ func (s *Store) serveCatalog(w http.ResponseWriter, request *http.Request) error
 	}
 	defer r.background.Done()
 	defer context.AfterFunc(r.ctx, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })()
-	transport.AbortStreamOnError(r.rows.Export(w))
+	if !request.URL.Query().Has(retainParameter) {
+		transport.AbortStreamOnError(r.rows.Export(w))
+		return nil
+	}
+	r.checkpointMutex.Lock() // A running checkpoint has updated databases, but not the rows.
+	unlock := sync.OnceFunc(r.checkpointMutex.Unlock)
+	defer unlock()
+	defer r.beginExport()()
+	transport.AbortStreamOnError(errors.Join(r.rows.Export(notifyingWriter{w, unlock}), http.NewResponseController(w).Flush()))
+	select {
+	case <-request.Context().Done():
+	case <-r.ctx.Done():
+	}
 	return nil
+}
+
+// notifyingWriter calls beforeWrite before each write.
+type notifyingWriter struct {
+	writer      io.Writer
+	beforeWrite func()
+}
+
+func (w notifyingWriter) Write(data []byte) (int, error) {
+	w.beforeWrite()
+	return w.writer.Write(data)
 }
 
 // FetchSnapshot implements multiraft.StateMachine. It copies the catalog checkpoint of
@@ -59,13 +85,19 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 	defer func() { r.fetchEndTime = time.Now() }()
 	var databases []model.Snapshot
 	hasCollections := false
-	imported, err := r.importCatalog(ctx, source, func(key string, value []byte) {
+	export, err := r.openExport(ctx, source)
+	if err != nil {
+		return multiraft.Position{}, nil, err
+	}
+	defer export.Close()
+	imported, err := r.rows.ReadExport(export, func(key string, value []byte) {
 		if repository := catalog.DecodeRepositoryRow(key, value); !catalog.IsReleased(repository) && repository.State.Seq > 0 {
 			databases = append(databases, repository.State.GetSnapshot())
 			hasCollections = hasCollections || repository.State.Collected.End > 0
 		}
 	})
 	if err == nil && r.config.Disk.CheckFreeBytes(diskspace.MinForWrites) != nil {
+		r.haveDeltasFilledDisk = r.haveDeltasFilledDisk || len(listDeltaPaths(repodb.GetShardDirectory(r.getIncomingDirectory(), r.id))) > 0
 		err = errors.Join(os.RemoveAll(r.getIncomingRoot()), r.removeReleasedFiles(databases, imported.Position.Index))
 	}
 	if err == nil {
@@ -74,6 +106,7 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 	if err != nil {
 		return multiraft.Position{}, nil, err
 	}
+	r.haveDeltasFilledDisk = false
 	install := func() error {
 		if err := r.sealIncomingDatabases(databases, imported.Position.Index); err != nil {
 			return err
@@ -88,20 +121,25 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 		defer r.lockAllDatabases()()
 		r.observer.OnReset()
 		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if err := imported.Commit(); err != nil {
-			return err
+		err := imported.Commit()
+		if err == nil {
+			err = r.loadCheckpoint()
 		}
-		return r.loadCheckpoint()
+		r.mutex.Unlock()
+		if err == nil {
+			r.finishInstallation(imported.Position.Index)
+		}
+		return err
 	}
 	return imported.Position, install, nil
 }
 
-func (r *Replica) importCatalog(ctx context.Context, source model.NodeID, visit func(key string, value []byte)) (*catalogdb.Import, error) {
+// openExport returns the stream of the catalog of source, which retains the databases of that checkpoint until the stream is closed.
+func (r *Replica) openExport(ctx context.Context, source model.NodeID) (io.ReadCloser, error) {
 	if err := r.config.Disk.CheckFreeBytes(diskspace.MinForCheckpoints); err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, catalogPath+strconv.Itoa(int(r.id)), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, catalogPath+strconv.Itoa(int(r.id))+"?"+retainParameter, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -109,8 +147,7 @@ func (r *Replica) importCatalog(ctx context.Context, source model.NodeID, visit 
 	if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close()
-	return r.rows.ReadExport(response.Body, visit)
+	return response.Body, nil
 }
 
 // copyDatabases makes the shard's directory and the incoming directory hold the databases of the checkpoint at index.
@@ -121,12 +158,12 @@ func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 	}
 	incomingDirectory := repodb.GetShardDirectory(r.getIncomingDirectory(), r.id)
 	stored, err := listPaths(directory)
-	if err := errors.Join(err, os.MkdirAll(incomingDirectory, 0o700)); err != nil {
+	if err := errors.Join(err, os.MkdirAll(incomingDirectory, 0o700), r.removeUnlistedFiles(r.getIncomingDirectory(), databases)); err != nil {
 		return err
 	}
 	slots := semaphore.NewWeighted(databaseCopyConcurrency)
 	err = runPacedTasks(ctx, slots, time.Tick(databaseCopyRampInterval), databases, func(ctx context.Context, snapshot model.Snapshot) error {
-		if repodb.CheckVersions(r.getIncomingDirectory(), snapshot, nil) == nil {
+		if _, err := os.Stat(r.getDeltaPath(snapshot)); err == nil || repodb.CheckVersions(r.getIncomingDirectory(), snapshot, nil) == nil {
 			return nil
 		}
 		if err := repodb.Remove(r.getIncomingDirectory(), snapshot.Repo); err != nil {
@@ -155,7 +192,12 @@ func (r *Replica) removeUnlistedFiles(dataDirectory string, databases []model.Sn
 	directory := repodb.GetShardDirectory(dataDirectory, r.id)
 	stored, err := listPaths(directory)
 	for _, snapshot := range databases {
-		delete(stored, repodb.GetPath(dataDirectory, snapshot.Repo))
+		path := repodb.GetPath(dataDirectory, snapshot.Repo)
+		delete(stored, path)
+		if stored[path+baseSuffix] && stored[r.getDeltaPath(snapshot)] {
+			delete(stored, path+baseSuffix)
+			delete(stored, r.getDeltaPath(snapshot))
+		}
 	}
 	for path := range stored {
 		err = errors.Join(err, os.RemoveAll(path))
@@ -177,11 +219,18 @@ func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 		return err
 	}
 	dataDirectory := r.getIncomingDirectory()
-	// A replica without state has nothing to preserve, and a low disk has no room for second copies.
-	if appliedIndex, _ := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex); appliedIndex == 0 || r.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil {
-		dataDirectory = r.config.DataDirectory
+	copyFile := func() (int64, error) { return r.copyDatabase(ctx, source, snapshot, index, dataDirectory) }
+	if appliedIndex, _ := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex); appliedIndex == 0 {
+		dataDirectory = r.config.DataDirectory // A replica without state has nothing to preserve.
+	} else if r.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil {
+		if base, err := r.openDeltaBase(snapshot.Repo); err != nil {
+			dataDirectory = r.config.DataDirectory
+		} else {
+			defer base.Close()
+			copyFile = func() (int64, error) { return r.copyDatabaseDelta(ctx, source, snapshot, index, base) }
+		}
 	}
-	size, err := r.copyDatabase(ctx, source, snapshot, index, dataDirectory)
+	size, err := copyFile()
 	switch status.GetCode(err) {
 	case "":
 		for limiter := r.config.Extents.RepairLimiter(); size > 0 && err == nil; size -= int64(limiter.Burst()) {

@@ -43,6 +43,9 @@ const maxPrefetchBytes = 4 << 20
 // pageSize is small because a typical pack row fills about half of a 4 KiB page.
 const pageSize = 2048
 
+// PageSize is the size of a page in every database file.
+const PageSize = pageSize
+
 // A visible row has the largest retired_seq, so retiring it never enlarges it.
 const schema = `CREATE TABLE versions(seq INTEGER PRIMARY KEY, record);
 CREATE TABLE events(seq INTEGER PRIMARY KEY, record);
