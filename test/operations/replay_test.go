@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -68,10 +67,17 @@ func TestForceRecover_isReplayedAfterASuccessWhileShard0HadNoLeader(t *testing.T
 	c.WaitUntilHealthy()
 	c.Nodes[1].Kill()
 	c.Nodes[2].Kill()
-	recoverShardWithKey(t, c.Nodes[0], 1)
-	recoverShardWithKey(t, c.Nodes[0], 0)
-	statusCode := sendWithKey(t, c.Nodes[0], http.MethodPost, getRecoveryPath(1))
-	knownbug.ExpectFailure(t, "the key of a cluster operation is not recorded while shard 0 has no leader", func(t require.TestingT) {
-		require.Equal(t, http.StatusNoContent, statusCode)
-	})
+	survivor := c.Nodes[0]
+	recoverShardWithKey(t, survivor, 1)
+	require.Equal(t, http.StatusNoContent, sendWithKey(t, survivor, http.MethodPost, getRecoveryPath(1)))
+	survivor.Kill()
+	survivor.Start()
+	testcluster.WaitUntil(t, func() error { return survivor.TryCall(http.MethodGet, "/v1/repos?namespace=team", nil, nil) })
+	recoverShardWithKey(t, survivor, 0)
+	require.Equal(t, http.StatusNoContent, sendWithKey(t, survivor, http.MethodPost, getRecoveryPath(1)))
+
+	c.Nodes[1].RemoveData()
+	c.Nodes[1].Start()
+	c.Nodes[1].WaitUntilReady() // Shard 1 adds it although the lost node precedes it among the replicas.
+	recoverShardWithKey(t, c.Nodes[1], 1) // Shard 1 has a leader, so only a replay succeeds.
 }

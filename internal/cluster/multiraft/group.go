@@ -121,6 +121,17 @@ func (g *Group) GetStatus() (current Status) {
 	return current
 }
 
+// GetCommitted returns a recently committed entry.
+func (g *Group) GetCommitted() (committed Position) {
+	g.host.executor.submitAndWait(func() { committed = g.replica.GetCommitted() })
+	return committed
+}
+
+// LearnEpochCommit stops a replica of a history that a recovery has dropped; see core.Replica.LearnEpochCommit.
+func (g *Group) LearnEpochCommit(committed Position) {
+	g.host.executor.submitAndWait(func() { g.replica.LearnEpochCommit(committed) })
+}
+
 // AddLearner adds node as a learner, unless it is a member. Only the leader changes the
 // membership, one node at a time; Unavailable asks the caller to retry later.
 func (g *Group) AddLearner(ctx context.Context, node model.NodeID) error {

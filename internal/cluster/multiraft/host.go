@@ -150,19 +150,24 @@ func (h *Host) Bootstrap(shard model.ShardID, voters []model.NodeID) error {
 func (h *Host) Join(shard model.ShardID) error { return h.openGroup(shard, nil, nil) }
 
 // Recreate destroys the replica of a lost shard and starts an empty one. One node is given the
-// voters of the new group and creates it; the others pass nil.
-func (h *Host) Recreate(shard model.ShardID, voters []model.NodeID) error {
+// voters of the new group and creates it; the others pass nil. See core.Replica.Recreate for lostEpoch.
+func (h *Host) Recreate(shard model.ShardID, voters []model.NodeID, lostEpoch model.RecoveryEpoch) error {
 	// Remove destroys only the files of an open replica.
 	if err := cmp.Or(h.Join(shard), h.Remove(shard)); err != nil {
 		return err
 	}
-	if err := h.openGroup(shard, nil, voters); err != nil {
+	createGroup := func(replica *core.Replica) {
+		if len(voters) > 0 {
+			replica.Recreate(voters, lostEpoch)
+		}
+	}
+	if err := h.openGroup(shard, nil, createGroup); err != nil {
 		return err
 	}
 	return h.waitForSync(h.ctx)
 }
 
-func (h *Host) openGroup(shard model.ShardID, bootstrapVoters, recreatedVoters []model.NodeID) error {
+func (h *Host) openGroup(shard model.ShardID, bootstrapVoters []model.NodeID, initializeReplica func(*core.Replica)) error {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
 	if h.ctx.Err() != nil {
@@ -178,8 +183,8 @@ func (h *Host) openGroup(shard model.ShardID, bootstrapVoters, recreatedVoters [
 	checkpoint := stateMachine.GetCheckpoint()
 	a := newApplication(h, stateMachine, checkpoint.Index)
 	h.executor.submitAndWait(func() {
-		if a.replica = h.node.OpenReplica(shard, a, checkpoint, bootstrapVoters); len(recreatedVoters) > 0 {
-			a.replica.Recreate(recreatedVoters)
+		if a.replica = h.node.OpenReplica(shard, a, checkpoint, bootstrapVoters); initializeReplica != nil {
+			initializeReplica(a.replica)
 		}
 	})
 	groups := maps.Clone(*h.groups.Load())

@@ -36,8 +36,12 @@ type Directory struct {
 	// the system shard, whose own replicas may be the nodes that moved.
 	announced map[model.NodeID]plan.Identity
 
-	saveMutex    sync.Mutex
-	savedVersion uint64
+	// pendingRequests is guarded by mutex. It is replaced, never modified.
+	pendingRequests []plan.Request
+
+	saveMutex     sync.Mutex
+	savedVersion  uint64
+	savedRequests []plan.Request
 }
 
 var _ model.Directory = (*Directory)(nil)
@@ -64,7 +68,7 @@ func OpenDirectory(dataDirectory string, self model.NodeID, gate *versiongate.Ga
 	if err != nil {
 		return nil, err
 	}
-	d.savedVersion = stored.Map.Version
+	d.savedVersion, d.savedRequests, d.pendingRequests = stored.Map.Version, stored.PendingRequests, stored.PendingRequests
 	d.setMap(&stored.Map)
 	return d, nil
 }
@@ -225,17 +229,18 @@ func (d *Directory) setMap(m *plan.Map) {
 func (d *Directory) saveMap() error {
 	d.saveMutex.Lock()
 	defer d.saveMutex.Unlock()
+	pendingRequests := d.updatePendingRequests()
 	view := d.view.Load()
 	if err := d.RaiseClusterVersion(view.ClusterVersion); err != nil {
 		return err
 	}
-	if view.Version == d.savedVersion {
+	if view.Version == d.savedVersion && slices.Equal(pendingRequests, d.savedRequests) {
 		return nil
 	}
-	if err := writeMapFile(d.getCachePath(), &storedMap{Map: *view.Map}); err != nil {
+	if err := writeMapFile(d.getCachePath(), &storedMap{Map: *view.Map, PendingRequests: pendingRequests}); err != nil {
 		return err
 	}
-	d.savedVersion = view.Version
+	d.savedVersion, d.savedRequests = view.Version, pendingRequests
 	return nil
 }
 

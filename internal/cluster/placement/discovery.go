@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -76,9 +78,11 @@ func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) err
 			return err
 		}
 		s.Receiver.applyUpdate(response.Update)
+		s.stopDroppedReplicas()
 		s.Receiver.nodeSignal.Notify()
 	}
-	if s.getMap().Version > 0 {
+	s.Directory.updatePendingRequests(response.PendingRequests...)
+	if s.getMap().Version > 0 && !response.IsUnconfirmed {
 		s.renewKeyLease(sentAt)
 	}
 	return nil
@@ -88,6 +92,7 @@ func (s *Service) handleDiscover(ctx context.Context, caller *callerInfo) (*disc
 	if err := s.admitNode(ctx, caller); err != nil {
 		return nil, err
 	}
+	response := &discoverResponse{IsUnconfirmed: !s.keyLease.isValid(time.Now()), PendingRequests: s.Directory.updatePendingRequests()}
 	view := s.getMap()
 	switch {
 	case view.Version == 0 && caller.MapVersion > 0 && s.hasSynced.Load():
@@ -96,11 +101,35 @@ func (s *Service) handleDiscover(ctx context.Context, caller *callerInfo) (*disc
 		if err := s.fetchMap(ctx, s.Network.Seed(caller.Identity.Address)); err != nil {
 			return nil, status.Errorf(status.Unavailable, "node %s has no map and cannot fetch that of its caller: %v", s.Identity.Name, err)
 		}
-		return &discoverResponse{}, nil
 	case view.Version == 0:
-		return &discoverResponse{}, nil
 	case caller.PreparedClusterID == view.ClusterID: // The caller has the first map, and only needs to activate it.
-		return &discoverResponse{Update: &plan.Update{ClusterID: view.ClusterID}}, nil
+		response.Update = &plan.Update{ClusterID: view.ClusterID}
+	default:
+		response.Update, response.Announced = view.GetChanges(caller.MapVersion), s.Directory.listAnnouncements()
 	}
-	return &discoverResponse{Update: view.GetChanges(caller.MapVersion), Announced: s.Directory.listAnnouncements()}, nil
+	return response, nil
+}
+
+// listSampleMembers returns the members that follow this node in the map. Node ids are hashes, so those are a random sample.
+func (s *Service) listSampleMembers() []plan.Node {
+	const maxSampleSize = 16
+	nodes := s.getMap().Nodes
+	start := slices.IndexFunc(nodes, func(node plan.Node) bool { return node.ID == s.self }) + 1
+	members := slices.DeleteFunc(slices.Concat(nodes[start:], nodes[:start]), func(node plan.Node) bool { return node.ID == s.self || node.Removed })
+	return members[:min(len(members), maxSampleSize)]
+}
+
+// fetchMapFromEach calls onAnswer concurrently for each of members that answers within callTimeout.
+func (s *Service) fetchMapFromEach(ctx context.Context, members []plan.Node, onAnswer func(*plan.Node)) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, member := range members {
+		calls.Go(func() {
+			if s.fetchMap(ctx, s.Network.Peer(member.ID)) == nil {
+				onAnswer(&member)
+			}
+		})
+	}
+	calls.Wait()
 }

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"gitfleet/internal/cluster/placement/plan"
@@ -21,7 +22,8 @@ var (
 
 // RunOnce runs an administrative operation, unless it has succeeded with idempotency, which may be nil.
 // The records are in the map and not in a data shard, because these operations repair data shards. They also
-// repair the system shard, so without its leader the cached map answers, and a success stays unrecorded.
+// repair the system shard, so without its leader the cached map answers, and a record is pending:
+// nodes store it beside their cached maps and exchange it with those, until one has passed it to a leader.
 func (s *Service) RunOnce(ctx context.Context, idempotency *model.Idempotency, operation func() error) (isReplay bool, err error) {
 	if idempotency == nil || s.Directory.GetClusterVersion() < model.ClusterVersion4 {
 		return false, operation()
@@ -29,7 +31,10 @@ func (s *Service) RunOnce(ctx context.Context, idempotency *model.Idempotency, o
 	request := &plan.Request{Key: idempotency.Key, Fingerprint: idempotency.Fingerprint}
 	stored, lookupErr := callLeader(ctx, s, model.SystemShard, findRequestMethod, request)
 	if lookupErr != nil {
-		stored = findRequest(s.getMap().Map, request)
+		s.fetchMapFromEach(ctx, s.listSampleMembers(), func(*plan.Node) {})
+	}
+	if lookupErr != nil || stored.Key != request.Key {
+		stored = findRequest(&plan.Map{Requests: slices.Concat(s.Directory.updatePendingRequests(), s.getMap().Requests)}, request)
 	}
 	if stored.Key == request.Key {
 		if stored.Fingerprint != request.Fingerprint {
@@ -50,9 +55,38 @@ func (s *Service) RunOnce(ctx context.Context, idempotency *model.Idempotency, o
 		err = retryDuringElection(ctx, recordRequest)
 	}
 	if err != nil {
+		request.ExpiresAt = time.Now().Add(requestRetention).UnixMilli()
+		s.Directory.updatePendingRequests(*request)
+		err = s.Directory.saveMap()
+	}
+	if err != nil {
 		slog.Warn("the idempotency key of an administrative request was not recorded", "error", err)
 	}
 	return false, nil
+}
+
+// updatePendingRequests adds records to the pending ones, removes those that have expired or are in the map, and returns the rest.
+func (d *Directory) updatePendingRequests(added ...plan.Request) []plan.Request {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var pending []plan.Request
+	seenKeys := map[[16]byte]bool{}
+	for _, request := range slices.Concat(d.pendingRequests, added) {
+		if !seenKeys[request.Key] && time.Now().UnixMilli() < request.ExpiresAt && findRequest(d.view.Load().Map, &request).Key != request.Key {
+			pending = append(pending, request)
+		}
+		seenKeys[request.Key] = true
+	}
+	d.pendingRequests = pending
+	return pending
+}
+
+func (s *Service) recordPendingRequests(ctx context.Context) {
+	for _, request := range s.Directory.updatePendingRequests() {
+		if _, err := callLeader(ctx, s, model.SystemShard, recordRequestMethod, &request); err != nil {
+			return // The next round repeats the call.
+		}
+	}
 }
 
 // findRequest returns the record with the key of request, or a zero one.
@@ -78,6 +112,9 @@ func (s *Service) handleRecordRequest(_ context.Context, request *plan.Request) 
 	now := time.Now()
 	request.Time, request.ExpiresAt = now.UnixMilli(), now.Add(requestRetention).UnixMilli()
 	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
+		if stored := findRequest(current, request); stored.Key == request.Key && stored.Fingerprint == request.Fingerprint {
+			return nil, nil
+		}
 		return current.NewUpdate(nil, nil).AddRequests(*request), nil
 	})
 }

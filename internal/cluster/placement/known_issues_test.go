@@ -12,30 +12,6 @@ import (
 	"gitfleet/internal/support/knownbug"
 )
 
-// The two nodes without a replica of the system shard cannot learn of a retirement from each other.
-func TestService_ConfirmKeys_failsInAMinorityWithoutTheSystemShard(t *testing.T) {
-	t.Parallel()
-	services, client := startEmptyNodes(t, 5, false)
-	ctx := newTestContext(t, time.Minute)
-	_, err := client.Initialize(ctx, 4)
-	require.NoError(t, err)
-	var minority []*Service
-	for _, s := range services {
-		if s.getMap().Shards[model.SystemShard].HasHolder(s.self) {
-			s.Network.Close()
-		} else {
-			minority = append(minority, s)
-		}
-	}
-	returning := minority[0]
-	returning.keyLease.expiry.Store(nil)
-	require.NoError(t, returning.fetchMap(ctx, returning.Network.Seed(minority[1].Identity.Address)))
-	knownbug.ExpectFailure(t, "dead nodes accept a rotated key", func(t require.TestingT) {
-		_, err := returning.ConfirmKeys(ctx)
-		require.Error(t, err)
-	})
-}
-
 // A leader proposes entries of its own cluster version, which stop a member that supports only version 1.
 func TestService_winsNoElectionBeforeItHasCheckedPeerReleases(t *testing.T) {
 	t.Parallel()

@@ -72,10 +72,16 @@ func (s *Service) handleReport(ctx context.Context, received *report) (*reportRe
 	if err := s.admitNode(ctx, &received.CallerInfo); err != nil {
 		return nil, err
 	}
+	// Only a forced recovery that dropped this leader's history gives the caller a map of a later epoch.
+	if callerMap := (plan.Map{Version: received.CallerInfo.MapVersion}); callerMap.CountEpochs() > s.getMap().CountEpochs() {
+		if err := s.fetchMap(ctx, s.Network.Seed(received.CallerInfo.Identity.Address)); err != nil {
+			return nil, status.Errorf(status.Unavailable, "node %s cannot fetch the later map of its caller: %v", s.Identity.Name, err)
+		}
+	}
 	reportCounter.Inc()
 	previous := s.leader.storeReport(term, received)
 	if previous == nil || previous.CallerInfo.Identity != received.CallerInfo.Identity ||
-		len(previous.Unreachable) != len(received.Unreachable) || len(received.CompletedMoves) > 0 || previous.Space != received.Space {
+		len(previous.Unreachable) != len(received.Unreachable) || len(received.CompletedMoves)+len(received.EpochCommits) > 0 || previous.Space != received.Space {
 		s.leaderSignal.Notify()
 	}
 	return &reportResponse{Update: s.getMap().GetChanges(received.CallerInfo.MapVersion)}, nil
@@ -148,11 +154,11 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 		slog.Info("node changed", "peer", node.Name, "address", node.Address, "state", getNodeState(&node, true), "disk_full", node.Space == plan.Full)
 	}
 	shards := listCompletedMoves(current, reports)
-	update := current.NewUpdate(nodes, shards)
+	update := current.NewUpdate(nodes, shards).AddEpochCommits(listNewEpochCommits(current, reports)...)
 	update.Retirements = computeRetirements(current, reports, now)
 	if version := computeClusterVersion(current, reports); version > current.ClusterVersion.Normalize() {
 		update.ClusterVersion = version
-	} else if len(nodes)+len(shards)+len(update.Retirements) == 0 {
+	} else if len(nodes)+len(shards)+len(update.Retirements)+len(update.EpochCommits) == 0 {
 		return nil, nil
 	}
 	return update, nil

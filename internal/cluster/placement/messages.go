@@ -77,6 +77,9 @@ type discoverResponse struct {
 	Update *plan.Update `msg:"u"`
 	// Announced lists the nodes whose current address is not in the map yet.
 	Announced []plan.Identity `msg:"a"`
+	// IsUnconfirmed is set if the node has no keyLease. Release 5c1499f omits it.
+	IsUnconfirmed   bool           `msg:"k,omitempty"`
+	PendingRequests []plan.Request `msg:"rq,omitempty"`
 }
 
 // report is a node's whole input to the placement leader. Each replaces the previous one, so
@@ -90,6 +93,8 @@ type report struct {
 	// WaitingShards lists the shards whose move cannot progress; see isMoveWaiting.
 	WaitingShards []model.ShardID `msg:"l,omitempty"`
 	Space         plan.Space      `msg:"p,omitempty"`
+	// EpochCommits has the shards that the node leads in a recovery epoch which its map lacks.
+	EpochCommits []plan.EpochCommit `msg:"ec,omitempty"`
 	// IsFaulty is true while the node refuses calls or cannot write its log.
 	IsFaulty bool `msg:"f,omitempty"`
 	// Retirements are those of the node's map. They restore what a forced recovery has dropped.
@@ -196,4 +201,6 @@ type replicaState struct {
 type storedMap struct {
 	Position core.Position `msg:"p"`
 	Map      plan.Map      `msg:"m"`
+	// PendingRequests, from cluster version 4, are the idempotency records that no placement leader has stored yet.
+	PendingRequests []plan.Request `msg:"rq,omitempty"`
 }

@@ -450,26 +450,60 @@ func (z *description) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *discoverResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "u"
-	o = append(o, 0x82, 0xa1, 0x75)
-	if z.Update == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Update.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Update")
-			return
-		}
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.IsUnconfirmed == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "a"
-	o = append(o, 0xa1, 0x61)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Announced)))
-	for za0001 := range z.Announced {
-		o, err = z.Announced[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Announced", za0001)
-			return
+	if z.PendingRequests == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "u"
+		o = append(o, 0xa1, 0x75)
+		if z.Update == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Update.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Update")
+				return
+			}
+		}
+		// string "a"
+		o = append(o, 0xa1, 0x61)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Announced)))
+		for za0001 := range z.Announced {
+			o, err = z.Announced[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Announced", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "k"
+			o = append(o, 0xa1, 0x6b)
+			o = msgp.AppendBool(o, z.IsUnconfirmed)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "rq"
+			o = append(o, 0xa2, 0x72, 0x71)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PendingRequests)))
+			for za0002 := range z.PendingRequests {
+				o, err = z.PendingRequests[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PendingRequests", za0002)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -529,6 +563,31 @@ func (z *discoverResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "k":
+			z.IsUnconfirmed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsUnconfirmed")
+				return
+			}
+		case "rq":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingRequests")
+				return
+			}
+			if cap(z.PendingRequests) >= int(zb0003) {
+				z.PendingRequests = (z.PendingRequests)[:zb0003]
+			} else {
+				z.PendingRequests = make([]plan.Request, zb0003)
+			}
+			for za0002 := range z.PendingRequests {
+				bts, err = z.PendingRequests[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PendingRequests", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -552,6 +611,10 @@ func (z *discoverResponse) Msgsize() (s int) {
 	s += 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Announced {
 		s += z.Announced[za0001].Msgsize()
+	}
+	s += 2 + msgp.BoolSize + 3 + msgp.ArrayHeaderSize
+	for za0002 := range z.PendingRequests {
+		s += z.PendingRequests[za0002].Msgsize()
 	}
 	return
 }
@@ -1711,8 +1774,8 @@ func (z *replicaState) Msgsize() (s int) {
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.WaitingShards == nil {
 		zb0001Len--
@@ -1722,13 +1785,17 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.IsFaulty == false {
+	if z.EpochCommits == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Retirements == nil {
+	if z.IsFaulty == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Retirements == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1780,17 +1847,29 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint8(o, uint8(z.Space))
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "ec"
+			o = append(o, 0xa2, 0x65, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.EpochCommits)))
+			for za0005 := range z.EpochCommits {
+				o, err = z.EpochCommits[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "EpochCommits", za0005)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "f"
 			o = append(o, 0xa1, 0x66)
 			o = msgp.AppendBool(o, z.IsFaulty)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "kr"
 			o = append(o, 0xa2, 0x6b, 0x72)
 			o = msgp.AppendMapHeader(o, uint32(len(z.Retirements)))
-			for za0005, za0006 := range z.Retirements {
-				o = msgp.AppendString(o, za0005)
-				o = msgp.AppendInt64(o, za0006)
+			for za0006, za0007 := range z.Retirements {
+				o = msgp.AppendString(o, za0006)
+				o = msgp.AppendInt64(o, za0007)
 			}
 		}
 	}
@@ -1952,6 +2031,25 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Space = plan.Space(zb0011)
 			}
+		case "ec":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EpochCommits")
+				return
+			}
+			if cap(z.EpochCommits) >= int(zb0012) {
+				z.EpochCommits = (z.EpochCommits)[:zb0012]
+			} else {
+				z.EpochCommits = make([]plan.EpochCommit, zb0012)
+			}
+			for za0005 := range z.EpochCommits {
+				bts, err = z.EpochCommits[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EpochCommits", za0005)
+					return
+				}
+			}
 		case "f":
 			z.IsFaulty, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1959,32 +2057,32 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "kr":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Retirements")
 				return
 			}
 			if z.Retirements == nil {
-				z.Retirements = make(map[string]int64, zb0012)
+				z.Retirements = make(map[string]int64, zb0013)
 			} else if len(z.Retirements) > 0 {
 				clear(z.Retirements)
 			}
-			for zb0012 > 0 {
-				var za0006 int64
-				zb0012--
-				var za0005 string
-				za0005, bts, err = msgp.ReadStringBytes(bts)
+			for zb0013 > 0 {
+				var za0007 int64
+				zb0013--
+				var za0006 string
+				za0006, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Retirements")
 					return
 				}
-				za0006, bts, err = msgp.ReadInt64Bytes(bts)
+				za0007, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Retirements", za0005)
+					err = msgp.WrapError(err, "Retirements", za0006)
 					return
 				}
-				z.Retirements[za0005] = za0006
+				z.Retirements[za0006] = za0007
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -2000,11 +2098,15 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + 2 + z.CallerInfo.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.WaitingShards) * (msgp.Uint32Size)) + 2 + msgp.Uint8Size + 2 + msgp.BoolSize + 3 + msgp.MapHeaderSize
+	s = 1 + 2 + z.CallerInfo.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.WaitingShards) * (msgp.Uint32Size)) + 2 + msgp.Uint8Size + 3 + msgp.ArrayHeaderSize
+	for za0005 := range z.EpochCommits {
+		s += z.EpochCommits[za0005].Msgsize()
+	}
+	s += 2 + msgp.BoolSize + 3 + msgp.MapHeaderSize
 	if z.Retirements != nil {
-		for za0005, za0006 := range z.Retirements {
-			_ = za0006
-			s += msgp.StringPrefixSize + len(za0005) + msgp.Int64Size
+		for za0006, za0007 := range z.Retirements {
+			_ = za0007
+			s += msgp.StringPrefixSize + len(za0006) + msgp.Int64Size
 		}
 	}
 	return
@@ -2206,20 +2308,45 @@ func (z *statusResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedMap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "p"
-	o = append(o, 0x82, 0xa1, 0x70)
-	o, err = z.Position.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.PendingRequests == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "m"
-	o = append(o, 0xa1, 0x6d)
-	o, err = z.Map.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Map")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "p"
+		o = append(o, 0xa1, 0x70)
+		o, err = z.Position.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		// string "m"
+		o = append(o, 0xa1, 0x6d)
+		o, err = z.Map.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Map")
+			return
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "rq"
+			o = append(o, 0xa2, 0x72, 0x71)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PendingRequests)))
+			for za0001 := range z.PendingRequests {
+				o, err = z.PendingRequests[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PendingRequests", za0001)
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -2254,6 +2381,25 @@ func (z *storedMap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Map")
 				return
 			}
+		case "rq":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingRequests")
+				return
+			}
+			if cap(z.PendingRequests) >= int(zb0002) {
+				z.PendingRequests = (z.PendingRequests)[:zb0002]
+			} else {
+				z.PendingRequests = make([]plan.Request, zb0002)
+			}
+			for za0001 := range z.PendingRequests {
+				bts, err = z.PendingRequests[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PendingRequests", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2268,6 +2414,9 @@ func (z *storedMap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedMap) Msgsize() (s int) {
-	s = 1 + 2 + z.Position.Msgsize() + 2 + z.Map.Msgsize()
+	s = 1 + 2 + z.Position.Msgsize() + 2 + z.Map.Msgsize() + 3 + msgp.ArrayHeaderSize
+	for za0001 := range z.PendingRequests {
+		s += z.PendingRequests[za0001].Msgsize()
+	}
 	return
 }

@@ -126,6 +126,13 @@ func (s *Service) restoreVoters(ctx context.Context, view *mapView) {
 func (s *Service) startNextStep(ctx context.Context, shard *plan.Shard, group *multiraft.Group) {
 	state, freeBytes := getGroupState(group), s.Shards.GetFreeBytes()
 	step, isDiskFull := plan.FindNextStep(shard.Replicas, state), freeBytes < minLeaderFreeBytes
+	if step.Action == plan.AddLearner { // A node that is down cannot be added, and must not delay the others.
+		view := s.getMap()
+		isAddable := func(node model.NodeID) bool { return !state.HasMember(node) && view.GetNode(node).Liveness == plan.Live }
+		if index := slices.IndexFunc(shard.Replicas, isAddable); index >= 0 {
+			step.Node = shard.Replicas[index]
+		}
+	}
 	leaveDisk := func(ctx context.Context) error {
 		return s.transferToAnyVoter(ctx, shard, group, state, freeBytes+freeBytesHysteresis)
 	}

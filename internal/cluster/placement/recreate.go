@@ -75,5 +75,5 @@ func (s *Service) handleRecreateReplica(_ context.Context, request *recreateRequ
 		return nil, s.newHasDataError(s.self, request.Shard)
 	}
 	slog.Warn("recreating a lost shard without its data", "shard", request.Shard)
-	return &empty{}, s.Host.Recreate(request.Shard, request.Voters)
+	return &empty{}, s.Host.Recreate(request.Shard, request.Voters, s.getMap().GetShardEpoch(request.Shard))
 }

@@ -18,6 +18,7 @@ const callTimeout = 3 * time.Second
 
 // runNodeRound refreshes the cached map and reconciles the local replicas with it.
 func (s *Service) runNodeRound(ctx context.Context) {
+	s.stopDroppedReplicas()
 	s.restoreVoters(ctx, s.getMap()) // The calls below can take seconds after a failure.
 	if s.stopIfDuplicate(ctx) {
 		return
@@ -29,6 +30,9 @@ func (s *Service) runNodeRound(ctx context.Context) {
 	hasPeerAnswered, isCutOff := false, false
 	if err != nil {
 		slog.Debug("placement report failed", "error", err)
+		if !s.hasSynced.Load() { // The peer that discoverMap chooses may have missed the same recovery.
+			s.tasks.Go(func() { s.renewKeyLeaseByMajority(ctx) })
+		}
 		hasPeerAnswered = s.discoverMap(ctx)
 		isCutOff = !hasPeerAnswered && s.hearsNoPeer()
 	}
@@ -42,6 +46,7 @@ func (s *Service) runNodeRound(ctx context.Context) {
 	if err == nil && !s.isStopping.Load() {
 		s.reconcileGroups(ctx, view)
 		s.openOrphanedShards(ctx, view)
+		s.recordPendingRequests(ctx)
 	}
 	s.hasSynced.Store(true)
 	if err := s.Directory.saveMap(); err != nil {
@@ -60,6 +65,7 @@ func (s *Service) sendReport(ctx context.Context) error {
 		return err
 	}
 	s.Receiver.applyUpdate(response.Update)
+	s.stopDroppedReplicas()
 	s.renewKeyLease(sentAt)
 	lastReportGauge.SetToCurrentTime()
 	return nil
@@ -83,6 +89,7 @@ func (s *Service) buildReport() *report {
 		if s.isMoveWaiting(shard, state) {
 			built.WaitingShards = append(built.WaitingShards, id)
 		}
+		built.EpochCommits = appendEpochCommit(built.EpochCommits, view, id, group)
 		if s.hasCompletedMove(shard) {
 			built.CompletedMoves = append(built.CompletedMoves, shardVersion{id, shard.Version})
 		}

@@ -141,7 +141,7 @@ func TestRecreate_outranksAReturningReplica(t *testing.T) {
 		s.restartNode(n, newDisk())
 		n.process.openReplica(scenarioShard, nil)
 	}
-	s.leader.getReplica(scenarioShard).raft.Recreate([]model.NodeID{s.leader.id, s.first.id})
+	s.leader.getReplica(scenarioShard).raft.Recreate([]model.NodeID{s.leader.id, s.first.id}, 0)
 	s.commitEntry()
 
 	s.startProcess(s.second)

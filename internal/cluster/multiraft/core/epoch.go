@@ -17,9 +17,14 @@ func (r *Replica) beginEpoch() {
 	r.log.term = (model.GetRecoveryEpoch(r.getHighestReportedTerm()) + increment).GetFirstTerm()
 }
 
-// Recreate starts an empty history of a lost group in a new epoch. It is called on one of voters,
-// directly after OpenReplica without a state. The others catch up from that one.
-func (r *Replica) Recreate(voters []model.NodeID) {
+// recreationEpochMargin exceeds the increments of 16 recoveries that the caller of Recreate does not know of.
+const recreationEpochMargin = 16 * model.MaxEpochIncrement
+
+// Recreate starts an empty history of a lost group in an epoch above lostEpoch, the highest known one, because a former
+// holder's tombstone of a higher epoch would stop the group. It is called on one of voters, directly after OpenReplica
+// without a state. The others catch up from that one.
+func (r *Replica) Recreate(voters []model.NodeID, lostEpoch model.RecoveryEpoch) {
+	r.log.term = (lostEpoch + recreationEpochMargin).GetFirstTerm()
 	r.beginEpoch()
 	r.writeBootstrapEntry(r.log.term, voters)
 	r.loadState(Position{})
@@ -36,14 +41,30 @@ func (r *Replica) admitEpoch(from model.NodeID, term uint64) bool {
 	if r.processReady(); r.raft == nil {
 		return false // The state has been discarded.
 	}
+	r.restartRecovery()
+	r.recovery.contacts, r.recovery.laterEpochPeer = []model.NodeID{from}, from
+	r.requestReports(false)
+	return false
+}
+
+func (r *Replica) restartRecovery() {
 	previous := r.recovery
 	r.startRecovery()
 	if previous != nil {
 		r.recovery.isForced, r.recovery.exempted, r.recovery.reports = previous.isForced, previous.exempted, previous.reports
 	}
-	r.recovery.contacts, r.recovery.laterEpochPeer = []model.NodeID{from}, from
-	r.requestReports(false)
-	return false
+}
+
+// LearnEpochCommit tells the replica of an entry that the group has committed. If its log is of an earlier
+// epoch, that has the effect of a survivor's report. The caller repeats the call.
+func (r *Replica) LearnEpochCommit(committed Position) {
+	if r.processReady(); r.isClosed || r.isRewriting() || r.snapshot.isInstalling || r.log.getLast().index == 0 ||
+		model.GetRecoveryEpoch(committed.Term) <= model.GetRecoveryEpoch(r.node.buildReport(r.shard).term) {
+		return
+	}
+	r.restartRecovery()
+	r.storeLaterEpochCommit(report{committed: entryID{committed.Index, committed.Term}, voters: committed.Voters})
+	r.renewRequest()
 }
 
 // canJoinEpoch reports whether a replica that admitEpoch has stopped may proceed without the missing reports.

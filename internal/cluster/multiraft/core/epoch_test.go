@@ -300,10 +300,10 @@ func TestRecreate_exceedsAnEpochThatAnEmptyVoterHasStored(t *testing.T) {
 	g, creator, empty, lost := startThreeVoters(t)
 	g.blockLinks(lost, creator, empty)
 	empty.restartWithDisk(testDisk{})
-	lostEpoch := model.RecoveryEpoch(2 * model.MaxEpochIncrement)
+	lostEpoch := model.RecoveryEpoch(2 * recreationEpochMargin)
 	empty.handleReport(lost.id, report{nonce: empty.recovery.request.nonce, committed: entryID{9, lostEpoch.GetFirstTerm()}, voters: []model.NodeID{lost.id}})
 	creator.restartWithDisk(testDisk{})
-	creator.Recreate([]model.NodeID{creator.id, empty.id})
+	creator.Recreate([]model.NodeID{creator.id, empty.id}, 0)
 	g.electLeader(creator, empty)
 	require.Greater(t, model.GetRecoveryEpoch(creator.log.term), lostEpoch)
 	require.Equal(t, []model.NodeID{creator.id, empty.id}, creator.dispatched.Voters)
@@ -311,12 +311,12 @@ func TestRecreate_exceedsAnEpochThatAnEmptyVoterHasStored(t *testing.T) {
 
 // addFormerHolderAfterRecreate adds a node with a tombstone of lostEpoch to a recreated group that
 // serves. It reports whether the group has a leader afterwards.
-func addFormerHolderAfterRecreate(t *testing.T, lostEpoch model.RecoveryEpoch) (hasLeader bool) {
+func addFormerHolderAfterRecreate(t *testing.T, lostEpoch, knownEpoch model.RecoveryEpoch) (hasLeader bool) {
 	g, creator, empty, lost := startThreeVoters(t)
 	g.blockLinks(lost, creator, empty)
 	empty.restartWithDisk(testDisk{})
 	creator.restartWithDisk(testDisk{})
-	creator.Recreate([]model.NodeID{creator.id, empty.id})
+	creator.Recreate([]model.NodeID{creator.id, empty.id}, knownEpoch)
 	g.electLeader(creator, empty)
 	creator.proposeValue("kept").requireSuccess()
 
@@ -332,9 +332,22 @@ func addFormerHolderAfterRecreate(t *testing.T, lostEpoch model.RecoveryEpoch) (
 }
 
 func TestRecreate_keepsALeaderWhenAFormerHolderIsAdded(t *testing.T) {
-	require.True(t, addFormerHolderAfterRecreate(t, 0))
-	hasLeader := addFormerHolderAfterRecreate(t, 2*model.MaxEpochIncrement)
-	knownbug.ExpectFailure(t, "a tombstone of a higher lost epoch stops a recreated shard", func(t require.TestingT) {
-		require.True(t, hasLeader)
-	})
+	require.True(t, addFormerHolderAfterRecreate(t, 0, 0))
+	require.True(t, addFormerHolderAfterRecreate(t, 2*model.MaxEpochIncrement, 0))
+	require.True(t, addFormerHolderAfterRecreate(t, 3*recreationEpochMargin, 3*recreationEpochMargin))
+}
+
+func TestLearnEpochCommit_stopsADroppedMajorityThatReachesNoSurvivor(t *testing.T) {
+	g, first, second, survivor := recoverBesideRunningMajority(t)
+	for _, n := range g.nodes {
+		n.LearnEpochCommit(survivor.GetCommitted())
+	}
+	require.NotZero(t, survivor.getServingTerm())
+	for range 2 {
+		require.Zero(t, max(first.getServingTerm(), second.getServingTerm()))
+		g.runTicks(2 * longTicks)
+		require.Zero(t, max(first.getServingTerm(), second.getServingTerm()))
+		g.restartNodes(first, second)
+	}
+	g.requireRecoveredHistory(survivor, first, second)
 }

@@ -204,8 +204,11 @@ func (r *Replica) admitReplica(floor entryID) {
 		}
 	}
 	if match := r.recovery.reports[leader].match; match.index > r.log.commit && !r.log.hasEntry(match) {
-		r.node.config.Logger.Warn("disk has lost acknowledged entries", "shard", r.shard,
-			"acknowledged_index", match.index, "last_index", r.log.getLast().index)
+		// match.term is 0 if the leader has truncated that entry. A loss is then possible, but only a shorter log proves it.
+		if match.term != 0 || match.index > r.log.getLast().index {
+			r.node.config.Logger.Warn("disk has lost acknowledged entries", "shard", r.shard,
+				"acknowledged_index", match.index, "last_index", r.log.getLast().index)
+		}
 		term++
 	}
 	r.restartInTerm(term)

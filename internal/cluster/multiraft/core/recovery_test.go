@@ -1,7 +1,9 @@
 package core
 
 import (
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -125,6 +127,23 @@ func TestRecovery_deposesALeaderThatCountsOnLostEntries(t *testing.T) {
 	_, leader, stale, _ = startThreeVoters(t)
 	leader.sendMessage(stale, messageClaim, leader.log.term, stale.log.getLast().index+1)
 	require.Nil(t, leader.leadership)
+}
+
+func TestRecovery_reportsNoLossOfAnEntryThatOnlyTheLeaderHasTruncated(t *testing.T) {
+	g, leader, restarted, third := startThreeVoters(t)
+	leader.isSyncPaused, third.isSyncPaused = true, true
+	leader.proposeValue("a")
+	g.blockLinks(restarted, leader, third)
+	leader.isSyncPaused, third.isSyncPaused = false, false
+	g.runTicks(retentionTicks+2*idleTicks, leader, third)
+	require.Zero(t, leader.log.getTerm(restarted.log.getLast().index))
+
+	restarted.restartWithDisk(restarted.copyDisk())
+	var output strings.Builder
+	restarted.node.config.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	g.unblockLinks()
+	g.runUntil(func() bool { return len(restarted.values) > 0 })
+	require.NotContains(t, output.String(), "lost acknowledged entries")
 }
 
 func TestRecovery_asksTheVotersOfTheNewestMembership(t *testing.T) {

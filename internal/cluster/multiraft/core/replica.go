@@ -84,6 +84,9 @@ func (r *Replica) GetStatus() Status {
 	return current
 }
 
+// GetCommitted returns a recently committed entry. The caller does not modify its slices.
+func (r *Replica) GetCommitted() Position { return r.dispatched }
+
 func (r *Replica) isVoter() bool { return slices.Contains(r.dispatched.Voters, r.node.config.Self) }
 
 // loadState continues from a state machine that is durably at position.

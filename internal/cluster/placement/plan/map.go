@@ -116,6 +116,8 @@ type Map struct {
 	Retirements map[string]int64 `msg:"kr,omitempty"`
 	// Requests, from cluster version 4, is in ascending order of Version.
 	Requests []Request `msg:"rq,omitempty"`
+	// EpochCommits, from cluster version 4, has at most one record of each shard.
+	EpochCommits []EpochCommit `msg:"ec,omitempty"`
 	// Nodes is in ascending order of ID.
 	Nodes []Node `msg:"n"`
 	// Shards is indexed by shard id and includes the system shard.
@@ -132,8 +134,29 @@ type Update struct {
 	// ClusterVersion is that of the resulting map.
 	ClusterVersion model.ClusterVersion `msg:"cv,omitempty"`
 	// Retirements are merged into those of the map.
-	Retirements map[string]int64 `msg:"kr,omitempty"`
-	Requests    []Request        `msg:"rq,omitempty"`
+	Retirements  map[string]int64 `msg:"kr,omitempty"`
+	Requests     []Request        `msg:"rq,omitempty"`
+	EpochCommits []EpochCommit    `msg:"ec,omitempty"`
+}
+
+// EpochCommit is an entry that Shard has committed in its highest known recovery epoch, and the voters at that entry.
+type EpochCommit struct {
+	Shard  model.ShardID  `msg:"s"`
+	Index  uint64         `msg:"i"`
+	Term   uint64         `msg:"t"`
+	Voters []model.NodeID `msg:"o"`
+	// Version is the map version that added this record.
+	Version uint64 `msg:"v"`
+}
+
+// GetShardEpoch returns the recovery epoch of the EpochCommit of shard, or 0.
+func (m *Map) GetShardEpoch(shard model.ShardID) model.RecoveryEpoch {
+	for _, stored := range m.EpochCommits {
+		if stored.Shard == shard {
+			return model.GetRecoveryEpoch(stored.Term)
+		}
+	}
+	return 0
 }
 
 // Request is the idempotency record of an administrative request that has succeeded.
@@ -190,7 +213,7 @@ func (m *Map) CountEpochs() uint64 { return m.Version >> epochVersionBits }
 // NewEpoch returns an update that rewrites every record at a version above any that a lost
 // suffix of the system shard's log can have produced, so that it replaces every cached map.
 func (m *Map) NewEpoch() *Update {
-	return m.newUpdateTo(m.Version+1<<epochVersionBits, m.Nodes, m.Shards).AddRequests(m.Requests...)
+	return m.newUpdateTo(m.Version+1<<epochVersionBits, m.Nodes, m.Shards).AddRequests(m.Requests...).AddEpochCommits(m.EpochCommits...)
 }
 
 // AddRequests makes u store requests, and returns u.
@@ -198,6 +221,15 @@ func (u *Update) AddRequests(requests ...Request) *Update {
 	for _, request := range requests {
 		request.Version = u.Version
 		u.Requests = append(u.Requests, request)
+	}
+	return u
+}
+
+// AddEpochCommits makes u store commits, and returns u.
+func (u *Update) AddEpochCommits(commits ...EpochCommit) *Update {
+	for _, commit := range commits {
+		commit.Version = u.Version
+		u.EpochCommits = append(u.EpochCommits, commit)
 	}
 	return u
 }
@@ -238,6 +270,11 @@ func (m *Map) GetChanges(baseVersion uint64) *Update {
 			update.Requests = append(update.Requests, request)
 		}
 	}
+	for _, commit := range m.EpochCommits {
+		if commit.Version > baseVersion {
+			update.EpochCommits = append(update.EpochCommits, commit)
+		}
+	}
 	return update
 }
 
@@ -251,7 +288,12 @@ func (m *Map) Apply(update *Update) *Map {
 	next := &Map{
 		ClusterID: update.ClusterID, Version: update.Version, ClusterVersion: max(m.ClusterVersion, update.ClusterVersion),
 		Nodes: slices.Clone(m.Nodes), Shards: m.Shards, Retirements: MergeRetirements(m.Retirements, update.Retirements),
-		Requests: slices.Clone(m.Requests),
+		Requests: slices.Clone(m.Requests), EpochCommits: slices.Clone(m.EpochCommits),
+	}
+	for _, added := range update.EpochCommits {
+		if model.GetRecoveryEpoch(added.Term) >= next.GetShardEpoch(added.Shard) {
+			next.EpochCommits = append(slices.DeleteFunc(next.EpochCommits, func(stored EpochCommit) bool { return stored.Shard == added.Shard }), added)
+		}
 	}
 	for _, added := range update.Requests {
 		isReplaced := func(stored Request) bool { return stored.Key == added.Key || stored.ExpiresAt <= added.Time }

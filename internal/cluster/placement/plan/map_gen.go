@@ -9,6 +9,118 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *EpochCommit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "s"
+	o = append(o, 0x85, 0xa1, 0x73)
+	o = msgp.AppendUint32(o, uint32(z.Shard))
+	// string "i"
+	o = append(o, 0xa1, 0x69)
+	o = msgp.AppendUint64(o, z.Index)
+	// string "t"
+	o = append(o, 0xa1, 0x74)
+	o = msgp.AppendUint64(o, z.Term)
+	// string "o"
+	o = append(o, 0xa1, 0x6f)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0001 := range z.Voters {
+		o = msgp.AppendUint64(o, uint64(z.Voters[za0001]))
+	}
+	// string "v"
+	o = append(o, 0xa1, 0x76)
+	o = msgp.AppendUint64(o, z.Version)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EpochCommit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "s":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shard")
+					return
+				}
+				z.Shard = model.ShardID(zb0002)
+			}
+		case "i":
+			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		case "t":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "o":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Voters")
+				return
+			}
+			if cap(z.Voters) >= int(zb0003) {
+				z.Voters = (z.Voters)[:zb0003]
+			} else {
+				z.Voters = make([]model.NodeID, zb0003)
+			}
+			for za0001 := range z.Voters {
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Voters", za0001)
+						return
+					}
+					z.Voters[za0001] = model.NodeID(zb0004)
+				}
+			}
+		case "v":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EpochCommit) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + 2 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
@@ -128,8 +240,8 @@ func (z Liveness) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -142,6 +254,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Requests == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.EpochCommits == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -180,23 +296,35 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "ec"
+			o = append(o, 0xa2, 0x65, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.EpochCommits)))
+			for za0004 := range z.EpochCommits {
+				o, err = z.EpochCommits[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "EpochCommits", za0004)
+					return
+				}
+			}
+		}
 		// string "n"
 		o = append(o, 0xa1, 0x6e)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-		for za0004 := range z.Nodes {
-			o, err = z.Nodes[za0004].MarshalMsg(o)
+		for za0005 := range z.Nodes {
+			o, err = z.Nodes[za0005].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Nodes", za0004)
+				err = msgp.WrapError(err, "Nodes", za0005)
 				return
 			}
 		}
 		// string "s"
 		o = append(o, 0xa1, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
-		for za0005 := range z.Shards {
-			o, err = z.Shards[za0005].MarshalMsg(o)
+		for za0006 := range z.Shards {
+			o, err = z.Shards[za0006].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Shards", za0005)
+				err = msgp.WrapError(err, "Shards", za0006)
 				return
 			}
 		}
@@ -291,41 +419,60 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "n":
+		case "ec":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EpochCommits")
+				return
+			}
+			if cap(z.EpochCommits) >= int(zb0005) {
+				z.EpochCommits = (z.EpochCommits)[:zb0005]
+			} else {
+				z.EpochCommits = make([]EpochCommit, zb0005)
+			}
+			for za0004 := range z.EpochCommits {
+				bts, err = z.EpochCommits[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EpochCommits", za0004)
+					return
+				}
+			}
+		case "n":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nodes")
 				return
 			}
-			if cap(z.Nodes) >= int(zb0005) {
-				z.Nodes = (z.Nodes)[:zb0005]
+			if cap(z.Nodes) >= int(zb0006) {
+				z.Nodes = (z.Nodes)[:zb0006]
 			} else {
-				z.Nodes = make([]Node, zb0005)
+				z.Nodes = make([]Node, zb0006)
 			}
-			for za0004 := range z.Nodes {
-				bts, err = z.Nodes[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Nodes {
+				bts, err = z.Nodes[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0004)
+					err = msgp.WrapError(err, "Nodes", za0005)
 					return
 				}
 			}
 		case "s":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if cap(z.Shards) >= int(zb0006) {
-				z.Shards = (z.Shards)[:zb0006]
+			if cap(z.Shards) >= int(zb0007) {
+				z.Shards = (z.Shards)[:zb0007]
 			} else {
-				z.Shards = make([]Shard, zb0006)
+				z.Shards = make([]Shard, zb0007)
 			}
-			for za0005 := range z.Shards {
-				bts, err = z.Shards[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.Shards {
+				bts, err = z.Shards[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Shards", za0005)
+					err = msgp.WrapError(err, "Shards", za0006)
 					return
 				}
 			}
@@ -354,13 +501,17 @@ func (z *Map) Msgsize() (s int) {
 	for za0003 := range z.Requests {
 		s += z.Requests[za0003].Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0004 := range z.Nodes {
-		s += z.Nodes[za0004].Msgsize()
+	s += 3 + msgp.ArrayHeaderSize
+	for za0004 := range z.EpochCommits {
+		s += z.EpochCommits[za0004].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0005 := range z.Shards {
-		s += z.Shards[za0005].Msgsize()
+	for za0005 := range z.Nodes {
+		s += z.Nodes[za0005].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0006 := range z.Shards {
+		s += z.Shards[za0006].Msgsize()
 	}
 	return
 }
@@ -813,8 +964,8 @@ func (z Space) Msgsize() (s int) {
 func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -827,6 +978,10 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Requests == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.EpochCommits == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -884,6 +1039,18 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Requests[za0005].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Requests", za0005)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "ec"
+			o = append(o, 0xa2, 0x65, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.EpochCommits)))
+			for za0006 := range z.EpochCommits {
+				o, err = z.EpochCommits[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "EpochCommits", za0006)
 					return
 				}
 			}
@@ -1023,6 +1190,25 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ec":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EpochCommits")
+				return
+			}
+			if cap(z.EpochCommits) >= int(zb0007) {
+				z.EpochCommits = (z.EpochCommits)[:zb0007]
+			} else {
+				z.EpochCommits = make([]EpochCommit, zb0007)
+			}
+			for za0006 := range z.EpochCommits {
+				bts, err = z.EpochCommits[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EpochCommits", za0006)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1055,6 +1241,10 @@ func (z *Update) Msgsize() (s int) {
 	s += 3 + msgp.ArrayHeaderSize
 	for za0005 := range z.Requests {
 		s += z.Requests[za0005].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0006 := range z.EpochCommits {
+		s += z.EpochCommits[za0006].Msgsize()
 	}
 	return
 }

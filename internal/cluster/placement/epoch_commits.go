@@ -1,0 +1,40 @@
+package placement
+
+import (
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+)
+
+// The map records each shard's recovery epoch. So any node can tell returning replicas that their history was
+// dropped, and a recreated shard starts above its lost epochs. See journal/returning-majority.md.
+
+// appendEpochCommit appends an entry of group if this node leads it in an epoch that view lacks.
+func appendEpochCommit(commits []plan.EpochCommit, view *mapView, shard model.ShardID, group *multiraft.Group) []plan.EpochCommit {
+	term, err := group.GetLeaderTerm()
+	if err != nil || view.ClusterVersion < model.ClusterVersion4 || model.GetRecoveryEpoch(term) <= view.GetShardEpoch(shard) {
+		return commits
+	}
+	committed := group.GetCommitted()
+	return append(commits, plan.EpochCommit{Shard: shard, Index: committed.Index, Term: committed.Term, Voters: committed.Voters})
+}
+
+func listNewEpochCommits(current *plan.Map, reports map[model.NodeID]*report) (commits []plan.EpochCommit) {
+	for _, received := range reports {
+		for _, commit := range received.EpochCommits {
+			if current.ClusterVersion >= model.ClusterVersion4 && model.GetRecoveryEpoch(commit.Term) > current.GetShardEpoch(commit.Shard) {
+				commits = append(commits, commit)
+			}
+		}
+	}
+	return commits
+}
+
+// stopDroppedReplicas stops the local replicas whose epoch is below that in the cached map.
+func (s *Service) stopDroppedReplicas() {
+	for _, commit := range s.getMap().EpochCommits {
+		if group := s.Host.GetGroup(commit.Shard); group != nil {
+			group.LearnEpochCommit(multiraft.Position{Index: commit.Index, Term: commit.Term, Voters: commit.Voters})
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+)
+
+// startWithoutSystemShard returns the nodes without a replica of the system shard. The others have stopped, and no node has a lease.
+func startWithoutSystemShard(t *testing.T, nodeCount int) (remaining []*Service) {
+	services, client := startEmptyNodes(t, nodeCount, false)
+	client.MaxOmittedCount = 0
+	_, err := client.Initialize(newTestContext(t, time.Minute), 4)
+	require.NoError(t, err)
+	for _, s := range services {
+		require.NoError(t, s.Close()) // No report renews the lease afterwards.
+		s.keyLease.expiry.Store(nil)
+		if s.getMap().Shards[model.SystemShard].HasHolder(s.self) {
+			s.Network.Close()
+		} else {
+			remaining = append(remaining, s)
+		}
+	}
+	return remaining
+}
+
+// The two nodes without a replica of the system shard cannot learn of a retirement from each other.
+func TestService_ConfirmKeys_failsInAMinorityWithoutTheSystemShard(t *testing.T) {
+	t.Parallel()
+	minority := startWithoutSystemShard(t, 5)
+	returning, peer := minority[0], minority[1]
+	confirmAfterExchange := func() error {
+		require.Eventually(t, func() bool { return returning.fetchMap(t.Context(), returning.Network.Peer(peer.self)) == nil }, time.Minute, time.Millisecond)
+		_, err := returning.ConfirmKeys(newTestContext(t, time.Second))
+		return err
+	}
+	require.Error(t, confirmAfterExchange())
+	peer.renewKeyLease(time.Now().Add(time.Hour))
+	require.NoError(t, confirmAfterExchange())
+}
+
+func TestService_ConfirmKeys_succeedsInAMajorityWithoutTheSystemShard(t *testing.T) {
+	t.Parallel()
+	returning := startWithoutSystemShard(t, 7)[0]
+	require.Eventually(t, func() bool {
+		_, err := returning.ConfirmKeys(t.Context())
+		return err == nil
+	}, time.Minute, time.Millisecond)
+}
