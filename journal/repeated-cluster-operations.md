@@ -9,5 +9,8 @@ the records, so every node also has them in its cache. The key is private to the
 Tests: `TestDrainAndRemove_areNotRepeatedAfterTheNodeHasReturned`, `TestForceRecover_isNotRepeatedWithItsKey` and
 `TestRequests_expireAndReachEveryCachedMap`.
 
-Cost: one more version of the map for each keyed operation. The recovery of a data shard while shard 0 has no leader succeeds without a
-record, because refusing it would block the repair. Its repetition gets 409 while the shard has a leader.
+Cost: one more version of the map for each keyed operation.
+
+The recovery of a data shard also succeeds while shard 0 has no leader, and at first left no record. The node now stores a pending record beside its
+cached map. Nodes exchange those with their maps, and pass them to the next leader. Without a leader, a keyed operation first asks up to 16 members,
+which takes 3 s if one is silent. The test is `TestForceRecover_isReplayedAfterASuccessWhileShard0HadNoLeader`.

@@ -32,12 +32,26 @@ The vote fence compared indexes of different epochs, which blocked the election 
 
 **Tests:** `TestForceRecover_returningMajorityDoesNotReplaceTheRecoveredHistory`, `TestForceRecover_restartedMajorityElectsNoLeaderWhileTheSurvivorIsUnreachable` and those after it.
 
+## Any node can tell them
+
+The argument below holds only if the two hear from nobody. They also served beside other running nodes while the survivor was down, because only holders of the shard knew of the recovery.
+And two of five nodes renewed each other's [key lease](returning-node-accepts-retired-token.md).
+
+- From cluster version 4, a shard's leader reports a commit of its epoch, and the placement map records it. For a replica of an earlier epoch that record has the effect of the survivor's report.
+- A starting node without a placement leader asks up to 16 members for their maps. A leader of a dropped shard 0 fetches the later map of a node that reports to it.
+- A node answers clients only after it has exchanged maps with the placement leader, a node that has a lease, or a majority of those members.
+
+**Cost:** A minority without a placement leader whose nodes have all restarted or been paused answers 503, until more nodes start or shard 0 is force-recovered.
+The map has the epoch about a second after the recovery, if shard 0 has a leader. A returning replica does not wait for the map, so another node's request can reach it first.
+
+**Tests:** `TestForceRecover_returningMajorityLearnsOfItFromANodeWithoutAReplica`, `TestLearnEpochCommit_stopsADroppedMajorityThatReachesNoSurvivor`, `TestService_ConfirmKeys_failsInAMinorityWithoutTheSystemShard`.
+
 ## Serving before any contact cannot be prevented
 
 Take a cluster of A, B and C, and two runs. In both, A and B stop, return with their disks, and hear nothing from C. In the first run C has crashed.
 In the second, C was force-recovered while they were down, and is now cut off. The disks, clocks and messages of A and B are equal in both runs, so they act alike.
 In the first they must serve, because the cluster survives the loss of one machine. So they serve in the second. A lease or a further witness changes nothing:
 whatever C alone can take over by force, A and B must be able to renew without C. Only the operator can tell the runs apart, by emptying their disks.
-In a larger cluster, other nodes could tell A and B, but only those that hold the shard do.
+In a larger cluster the same holds if A and B are a majority of shard 0, or kept running behind a partition: repositories are served without a placement leader, and they cannot tell the partition from the loss of the others.
 
 `TestForceRecover_droppedMajorityAcknowledgesNoWrite` remains an expected failure.

@@ -9,7 +9,6 @@ Independent model-run tests of commits fffb84b to a01d1dc reported these. None h
 | The copy of a forwarded landing was reported as rejected after a restart of all nodes | Under random faults |
 | A disk error gave a push 500 | Once |
 | Restarted or lagging replicas log a damaged or missing database without a disk fault | By three tests, without an effect on clients |
-| A clean restart logged that the disk had lost acknowledged entries | Under random faults |
 | A damaged inode of the directory `blobs/SHARD` makes the node exit at start | Once |
 | With a limit of 384 descriptors, a node that served no client ran out of them, as 5c1499f does | Once |
 | Behind a proxy, a refused push becomes 504, so an import is not retried under overload | Only by reading |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/wait"
@@ -19,11 +20,17 @@ type environment struct {
 	// livenessChanges holds the latest undelivered change of each node.
 	livenessChanges map[model.NodeID]bool
 	livenessSignal  wait.Signal
+	// dialStartTimes and dialSuccessTimes hold the last attempt of CanDial for each node.
+	dialStartTimes, dialSuccessTimes map[model.NodeID]time.Time
 }
+
+// dialProbeInterval separates the attempts of CanDial, and is their timeout.
+const dialProbeInterval = 2 * time.Second
 
 func newEnvironment(config Config) *environment {
 	return &environment{config: config, deferredPeers: map[model.NodeID]struct{}{},
-		livenessChanges: map[model.NodeID]bool{}, livenessSignal: wait.NewSignal()}
+		livenessChanges: map[model.NodeID]bool{}, livenessSignal: wait.NewSignal(),
+		dialStartTimes: map[model.NodeID]time.Time{}, dialSuccessTimes: map[model.NodeID]time.Time{}}
 }
 
 func (e *environment) Send(to model.NodeID, batch []byte) { e.config.Network.Send(to, batch) }
@@ -45,6 +52,26 @@ func (e *environment) GetReplicas(shard model.ShardID) []model.NodeID {
 }
 
 func (e *environment) GetClusterVersion() model.ClusterVersion { return e.config.GetClusterVersion() }
+
+func (e *environment) CanDial(node model.NodeID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if time.Since(e.dialStartTimes[node]) >= dialProbeInterval {
+		e.dialStartTimes[node] = time.Now()
+		go e.probeDial(node)
+	}
+	return time.Since(e.dialSuccessTimes[node]) < 2*dialProbeInterval
+}
+
+func (e *environment) probeDial(node model.NodeID) {
+	ctx, cancel := context.WithTimeout(context.Background(), dialProbeInterval)
+	defer cancel()
+	if e.config.Network.ProbeDial(ctx, node) == nil {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.dialSuccessTimes[node] = time.Now()
+	}
+}
 
 func (e *environment) ReportLiveness(node model.NodeID, isLive bool) {
 	e.mutex.Lock()

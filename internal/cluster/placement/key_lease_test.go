@@ -31,15 +31,13 @@ func startWithoutSystemShard(t *testing.T, nodeCount int) (remaining []*Service)
 func TestService_ConfirmKeys_failsInAMinorityWithoutTheSystemShard(t *testing.T) {
 	t.Parallel()
 	minority := startWithoutSystemShard(t, 5)
-	returning, peer := minority[0], minority[1]
-	confirmAfterExchange := func() error {
-		require.Eventually(t, func() bool { return returning.fetchMap(t.Context(), returning.Network.Peer(peer.self)) == nil }, time.Minute, time.Millisecond)
-		_, err := returning.ConfirmKeys(newTestContext(t, time.Second))
-		return err
-	}
-	require.Error(t, confirmAfterExchange())
-	peer.renewKeyLease(time.Now().Add(time.Hour))
-	require.NoError(t, confirmAfterExchange())
+	require.Error(t, confirmKeysAfterExchange(t, minority[0], minority[1]))
+}
+
+func confirmKeysAfterExchange(t *testing.T, s, peer *Service) error {
+	require.Eventually(t, func() bool { return s.fetchMap(t.Context(), s.Network.Peer(peer.self)) == nil }, time.Minute, time.Millisecond)
+	_, err := s.ConfirmKeys(newTestContext(t, time.Second))
+	return err
 }
 
 func TestService_ConfirmKeys_succeedsInAMajorityWithoutTheSystemShard(t *testing.T) {

@@ -12,6 +12,15 @@ import (
 	"gitfleet/internal/support/knownbug"
 )
 
+// The peer has kept running behind a partition, and heartbeats have extended its lease.
+func TestService_ConfirmKeys_failsInAMinorityThatKeptItsLease(t *testing.T) {
+	t.Parallel()
+	minority := startWithoutSystemShard(t, 5)
+	minority[1].renewKeyLease(time.Now().Add(time.Hour))
+	err := confirmKeysAfterExchange(t, minority[0], minority[1])
+	knownbug.ExpectFailure(t, "partitioned nodes accept a rotated key", func(t require.TestingT) { require.Error(t, err) })
+}
+
 // A leader proposes entries of its own cluster version, which stop a member that supports only version 1.
 func TestService_winsNoElectionBeforeItHasCheckedPeerReleases(t *testing.T) {
 	t.Parallel()

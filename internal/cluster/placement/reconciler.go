@@ -128,7 +128,9 @@ func (s *Service) startNextStep(ctx context.Context, shard *plan.Shard, group *m
 	step, isDiskFull := plan.FindNextStep(shard.Replicas, state), freeBytes < minLeaderFreeBytes
 	if step.Action == plan.AddLearner { // A node that is down cannot be added, and must not delay the others.
 		view := s.getMap()
-		isAddable := func(node model.NodeID) bool { return !state.HasMember(node) && view.GetNode(node).Liveness == plan.Live }
+		isAddable := func(node model.NodeID) bool {
+			return !state.HasMember(node) && view.GetNode(node).Liveness == plan.Live
+		}
 		if index := slices.IndexFunc(shard.Replicas, isAddable); index >= 0 {
 			step.Node = shard.Replicas[index]
 		}

@@ -202,5 +202,10 @@ func (f *reportForger) Send(_ model.NodeID, batch []byte) {
 	f.scheduleTask(0, func() { f.receiveBatch(f.peer, batch) })
 }
 
+// CanDial implements core.Environment.
+func (p *process) CanDial(to model.NodeID) bool {
+	return p.network.droppedUntil[link{p.node, p.nodesByID[to]}] <= p.now
+}
+
 // GetClusterVersion implements core.Environment.
 func (*process) GetClusterVersion() model.ClusterVersion { return model.SupportedClusterVersion }

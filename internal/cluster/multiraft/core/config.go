@@ -93,6 +93,8 @@ type Environment interface {
 	// GetReplicas returns the presumed replicas of shard, preferred leader first.
 	// The result may be outdated; it affects only progress.
 	GetReplicas(shard model.ShardID) []model.NodeID
+	// CanDial reports whether a new connection to node has recently succeeded. It starts an attempt and does not wait for it.
+	CanDial(node model.NodeID) bool
 	// GetClusterVersion returns the version that every node is known to support.
 	GetClusterVersion() model.ClusterVersion
 	// ReportLiveness is told when a node that shares a group starts or stops being heard and healthy.

@@ -31,9 +31,27 @@ func (r *Replica) demoteLostVoter() {
 	}
 }
 
+// querySilentVoters asks the other voters whether they hear a voter that this node does not. If this node cannot
+// dial one that does, the fault is in its own network, and a demotion would make the group depend on it.
+func (r *Replica) querySilentVoters() {
+	for _, silent := range r.leadership.followers {
+		if !silent.isVoter || r.node.isLive(silent.peer.id) || r.node.config.Environment.GetClusterVersion() < model.ClusterVersion4 {
+			continue
+		}
+		for _, other := range r.leadership.followers {
+			if other.isVoter && other != silent {
+				r.node.addMessage(other.peer.id, messageLivenessQuery, r.shard, uint64(silent.peer.id))
+			}
+		}
+	}
+}
+
 // canDemote reports whether f is lost and a quorum without it is in better condition. A voter that
 // is unhealthy but still answers is kept unless that quorum is healthy.
 func (r *Replica) canDemote(f *follower) bool {
+	if r.node.now-f.peer.lastLivenessReportTick < lossTimeoutTicks {
+		return false
+	}
 	isSilent := r.node.now-min(f.lastHeardTick, f.peer.lastHeardTick) >= lossTimeoutTicks
 	return (isSilent || r.node.isLost(f.peer) && r.node.isHealthy()) && r.checkMembershipIsStable() == nil &&
 		r.hasQuorum(func(other *follower) bool {

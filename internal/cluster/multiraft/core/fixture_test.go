@@ -26,6 +26,7 @@ type testGroup struct {
 	nodes          []*testNode
 	bootCount      uint64
 	clusterVersion model.ClusterVersion
+	failsDials     bool
 	queue          []testBatch
 	// blockedLinks holds the senders and receivers whose batches are lost.
 	blockedLinks map[[2]model.NodeID]bool
@@ -358,5 +359,7 @@ func (o *testOutcome) requireSuccess() {
 type testRead struct{ outcome *testOutcome }
 
 func (r testRead) Complete(_ uint64, err error) { r.outcome.Complete(nil, err) }
+
+func (n *testNode) CanDial(model.NodeID) bool { return !n.group.failsDials }
 
 func (n *testNode) GetClusterVersion() model.ClusterVersion { return n.group.clusterVersion }

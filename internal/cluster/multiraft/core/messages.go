@@ -26,6 +26,9 @@ const (
 	messageReport
 	// messageSnapshotOffer: term, index and term of the sender's checkpoint.
 	messageSnapshotOffer
+	// messageLivenessQuery and messageLivenessReport, from cluster version 4: a node id. The report says that the sender hears that node.
+	messageLivenessQuery
+	messageLivenessReport
 )
 
 // dispatchMessage decodes and handles the next message of a batch.
@@ -71,6 +74,14 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 	case messageSnapshotOffer:
 		if offer := (snapshotOffer{from.id, d.readInteger(), d.readEntryID()}); isDeliverable() && r.admitEpoch(from.id, offer.term) {
 			r.handleSnapshotOffer(offer)
+		}
+	case messageLivenessQuery:
+		if p := n.peersByID[model.NodeID(d.readInteger())]; p != nil && !p.isUnhealthy && n.now-p.lastHeardTick <= 2*HeartbeatTicks {
+			n.addMessage(from.id, messageLivenessReport, shard, uint64(p.id))
+		}
+	case messageLivenessReport:
+		if p := n.peersByID[model.NodeID(d.readInteger())]; p != nil && !n.config.Environment.CanDial(from.id) {
+			p.lastLivenessReportTick = n.now
 		}
 	default:
 		d.setMalformed()

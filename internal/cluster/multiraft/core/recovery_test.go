@@ -146,6 +146,16 @@ func TestRecovery_reportsNoLossOfAnEntryThatOnlyTheLeaderHasTruncated(t *testing
 	require.NotContains(t, output.String(), "lost acknowledged entries")
 }
 
+func TestDemotion_sparesAVoterThatAnotherVoterHears(t *testing.T) {
+	g, leader, silent, third := startThreeVoters(t)
+	g.failsDials = true
+	g.blockLinks(leader, silent)
+	g.runTicks(2 * idleTicks)
+	require.Len(t, leader.GetStatus().Voters, 3)
+	g.blockLinks(leader, third)
+	g.runUntil(func() bool { return max(silent.getServingTerm(), third.getServingTerm()) != 0 })
+}
+
 func TestRecovery_asksTheVotersOfTheNewestMembership(t *testing.T) {
 	for _, isCommitted := range []bool{true, false} {
 		g, leader, stale, third := startThreeVoters(t)
