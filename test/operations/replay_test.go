@@ -78,6 +78,6 @@ func TestForceRecover_isReplayedAfterASuccessWhileShard0HadNoLeader(t *testing.T
 
 	c.Nodes[1].RemoveData()
 	c.Nodes[1].Start()
-	c.Nodes[1].WaitUntilReady() // Shard 1 adds it although the lost node precedes it among the replicas.
+	c.Nodes[1].WaitUntilReady()           // Shard 1 adds it although the lost node precedes it among the replicas.
 	recoverShardWithKey(t, c.Nodes[1], 1) // Shard 1 has a leader, so only a replay succeeds.
 }

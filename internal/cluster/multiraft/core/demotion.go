@@ -35,7 +35,7 @@ func (r *Replica) demoteLostVoter() {
 // dial one that does, the fault is in its own network, and a demotion would make the group depend on it.
 func (r *Replica) querySilentVoters() {
 	for _, silent := range r.leadership.followers {
-		if !silent.isVoter || r.node.isLive(silent.peer.id) || r.node.config.Environment.GetClusterVersion() < model.ClusterVersion4 {
+		if !silent.isVoter || r.node.now-min(silent.lastHeardTick, silent.peer.lastHeardTick) < peerTimeoutTicks || r.node.config.Environment.GetClusterVersion() < model.ClusterVersion4 {
 			continue
 		}
 		for _, other := range r.leadership.followers {
@@ -49,7 +49,7 @@ func (r *Replica) querySilentVoters() {
 // canDemote reports whether f is lost and a quorum without it is in better condition. A voter that
 // is unhealthy but still answers is kept unless that quorum is healthy.
 func (r *Replica) canDemote(f *follower) bool {
-	if r.node.now-f.peer.lastLivenessReportTick < lossTimeoutTicks {
+	if r.node.now-f.peer.lastLivenessReportTick < lossTimeoutTicks && !r.node.config.Environment.CanDial(f.peer.livenessReporter) {
 		return false
 	}
 	isSilent := r.node.now-min(f.lastHeardTick, f.peer.lastHeardTick) >= lossTimeoutTicks

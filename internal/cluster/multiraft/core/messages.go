@@ -81,7 +81,7 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 		}
 	case messageLivenessReport:
 		if p := n.peersByID[model.NodeID(d.readInteger())]; p != nil && !n.config.Environment.CanDial(from.id) {
-			p.lastLivenessReportTick = n.now
+			p.lastLivenessReportTick, p.livenessReporter = n.now, from.id
 		}
 	default:
 		d.setMalformed()

@@ -38,8 +38,9 @@ type peer struct {
 	hasAnnouncedOmission bool
 	// lastHealthyArrivalTick is lastHealthyTick without that credit, so it proves that the peer was running.
 	lastHealthyArrivalTick uint64
-	// lastLivenessReportTick is the arrival of the last messageLivenessReport that named the peer, from a node that this one cannot dial.
+	// lastLivenessReportTick is the arrival of the last messageLivenessReport that named the peer, from a livenessReporter that this node could not dial.
 	lastLivenessReportTick uint64
+	livenessReporter       model.NodeID
 	// sharedSinceTick is the tick since which the peer shares a group with this node, or 0.
 	sharedSinceTick uint64
 	isShared        bool
