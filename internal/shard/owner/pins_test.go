@@ -152,7 +152,7 @@ func TestRecovery_keepsItsPinsWhileAnotherShardMayClaimOne(t *testing.T) {
 func TestRecovery_beginsBeforeTheFirstRequestOfItsEpoch(t *testing.T) {
 	t.Parallel()
 	n := startSingleOwner(t)
-	require.NoError(t, n.host.Recreate(1, []model.NodeID{1}))
+	require.NoError(t, n.host.Recreate(1, []model.NodeID{1}, 0))
 	l := n.waitForLeader(1)
 	require.NotZero(t, model.GetRecoveryEpoch(l.term))
 	require.Equal(t, model.GetRecoveryEpoch(l.term), queryCatalog(t, l, (*catalog.Catalog).GetRecovery).Epoch)
