@@ -21,6 +21,7 @@ import (
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
 )
@@ -47,6 +48,7 @@ type Config struct {
 
 // Cache is a node's set of cached and node-local extents. It is safe for concurrent use.
 type Cache struct {
+	fileLimit   int
 	config      Config
 	disk        *diskspace.Monitor
 	lifetime    context.Context
@@ -78,6 +80,7 @@ func Open(config Config) (*Cache, error) {
 	}
 	config.minFreeBytes = cmp.Or(config.minFreeBytes, defaultMinFreeBytes)
 	c := &Cache{
+		fileLimit:         connlimit.GetFileCacheLimit(maxFileCount),
 		disk:              diskspace.NewMonitor(config.Directory),
 		config:            config,
 		evictionSignal:    wait.NewSignal(),
@@ -170,7 +173,7 @@ func (c *Cache) addFile(extent model.Extent, created *chunkfile.File) *chunkfile
 		return existing.Retain()
 	}
 	c.files[extent] = created
-	if len(c.files) > maxFileCount {
+	if len(c.files) > c.fileLimit {
 		c.evictionSignal.Notify()
 	}
 	return created.Retain()

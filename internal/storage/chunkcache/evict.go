@@ -71,7 +71,7 @@ func (c *Cache) evictFiles(now time.Time) {
 	}
 	maxBytes := min(c.config.MaxBytes, totalBytes+c.disk.GetFreeBytes()-c.config.minFreeBytes)
 	for _, entry := range entries {
-		overLimit := totalBytes > maxBytes || fileCount > maxFileCount
+		overLimit := totalBytes > maxBytes || fileCount > c.fileLimit
 		if entry.file.GetUsage().IsIdle(now, c.getRetention(entry.extent, now, overLimit)) {
 			c.removeFile(entry.extent, entry.file)
 			fileCount--

@@ -18,6 +18,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/status"
 )
 
@@ -37,6 +38,8 @@ type Store struct {
 	lifetime      context.Context
 	endLifetime   context.CancelFunc
 	background    sync.WaitGroup
+	// Above half of openFileLimit, a sweep closes every unused file.
+	openFileLimit int
 
 	// namespace excludes the removal of extents (write lock) from their installation and
 	// from the cancellation of a retirement (read lock). It is acquired before mutex.
@@ -60,6 +63,7 @@ type Store struct {
 func Open(directory string, network *transport.Network, nodes model.Directory) (*Store, error) {
 	s := &Store{
 		network:         network,
+		openFileLimit:   connlimit.GetFileCacheLimit(maxOpenFiles),
 		nodes:           nodes,
 		repairLimiter:   rate.NewLimiter(repairBytesPerSecond, repairBurstBytes),
 		files:           map[model.ExtentID]*chunkfile.File{},
@@ -178,7 +182,7 @@ func (s *Store) retainFile(id model.ExtentID, opened *chunkfile.File) *chunkfile
 		}
 		return existing.Retain()
 	}
-	if opened != nil && len(s.files) < maxOpenFiles {
+	if opened != nil && len(s.files) < s.openFileLimit {
 		s.files[id] = opened.Retain()
 	}
 	return opened

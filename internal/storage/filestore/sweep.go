@@ -22,8 +22,7 @@ const (
 	// transferRetention is the time for which a failed transfer can be resumed.
 	transferRetention = time.Minute
 	openFileRetention = 3 * time.Minute
-	// Above half of maxOpenFiles, a sweep closes every unused file.
-	maxOpenFiles = 8192
+	maxOpenFiles      = 8192
 )
 
 // Retire removes an extent once it has been unread for 30 s, unless Pull requests it again.
@@ -62,7 +61,7 @@ func (s *Store) sweep(now time.Time) {
 	s.mutex.Lock()
 	retired := slices.Collect(maps.Keys(s.retired))
 	retention := openFileRetention
-	if len(s.files) > maxOpenFiles/2 {
+	if len(s.files) > s.openFileLimit/2 {
 		retention = 0
 	}
 	s.mutex.Unlock()

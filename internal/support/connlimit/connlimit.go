@@ -37,6 +37,9 @@ func GetClientLimit() int {
 // GetHandshakeLimit returns the number of peer connections that have not authenticated yet.
 func GetHandshakeLimit() int { return int(min(getDescriptorLimit()/16, maxPeerHandshakes)) }
 
+// GetFileCacheLimit returns the number of files, up to maxCount, that each of the node's two caches of open files keeps.
+func GetFileCacheLimit(maxCount int) int { return int(min(getDescriptorLimit()/8, uint64(maxCount))) }
+
 func getDescriptorLimit() uint64 {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an unknown resource.
