@@ -1,8 +1,9 @@
-# One hung database file blocks its repository
+# One hung database file blocked its repository
 
 - **Found by** a review of the documents, and reproduced on three nodes by replacing the owner's database with a FIFO.
 - **Symptom:** Clones through all three nodes had no answer after 70 s. The owner stayed live and kept the shard. A FIFO in place of a pack failed no clone.
 - **Cause:** The disk probe uses a file of its own, and a worker answers pings while one of its threads is blocked.
-- **Open.** No fix was built. A timeout of the call cannot tell a blocked file from a long queue. The node and its workers would have to
-  measure each operation on a database, also within SQLite, and report the oldest as a stall.
-- **Test:** `TestHungDatabase_isReadFromAnotherReplica` is allowed to fail. It passes without the FIFO.
+- **Fix:** A timeout of the call cannot tell a blocked file from a long queue. So when a call has run for a second, the node reads that repository's database itself. The wait for one block is a [stall](node-health.md), which makes the node faulty and moves its leaderships.
+- **Tests:** `TestHungDatabase_isReadFromAnotherReplica`, `TestFileProbe_measuresTheWaitForEachBlock`.
+- **Cost:** One file takes the whole node out of service until its read returns. Each call has a timer, and slow calls cause reads of up to 25 MiB/s. Speed was not measured.
+- **Limit:** The probe only reads, so it misses a file whose writes alone hang.

@@ -19,9 +19,10 @@ func (n *node) startHealthMonitor() error {
 		Network: n.network, Directory: n.directory, ListPeers: n.directory.ListPeers, OnChange: n.applyHealth,
 		Resources: []health.Resource{
 			{Name: "disk", GetStall: disk.GetStall}, {Name: "workers", GetStall: n.workers.GetStall},
-			{Name: "connections", GetStall: connections.GetStall},
+			{Name: "connections", GetStall: connections.GetStall}, {Name: "databases", GetStall: n.fileProbe.GetStall},
 		},
 	})
+	go n.fileProbe.Run(ctx)
 	go monitor.Run(ctx)
 	return nil
 }

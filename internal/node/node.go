@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/cluster/health"
 	"gitfleet/internal/cluster/keyring"
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/placement"
@@ -61,6 +62,7 @@ type node struct {
 	cache       *chunkcache.Cache
 	workerMux   *transport.Mux
 	workers     *worker.Pool
+	fileProbe   *health.FileProbe
 	replicas    *replica.Store
 	owner       *owner.Service
 	host        *multiraft.Host
@@ -71,7 +73,7 @@ type node struct {
 // Run serves until ctx ends or a component fails. It then hands leadership over, finishes the
 // running requests and closes every component.
 func Run(ctx context.Context, config Config) (err error) {
-	n := &node{config: config, failures: make(chan error, 1)}
+	n := &node{config: config, failures: make(chan error, 1), fileProbe: health.NewFileProbe()}
 	defer func() { err = errors.Join(err, n.closeComponents()) }()
 	for _, start := range []func() error{
 		n.applyConfig, n.openDataDirectory, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
@@ -193,6 +195,7 @@ func (n *node) openShards() (err error) {
 	disk := diskspace.NewMonitor(n.config.DataDirectory)
 	n.replicas, err = replica.Open(replica.Config{
 		DataDirectory: n.config.DataDirectory, Network: n.network, Directory: n.directory, Workers: n.workers, Extents: n.extents, Disk: disk,
+		OnSlowDatabaseCall: n.fileProbe.RequestRead,
 	})
 	if err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -35,9 +34,6 @@ func TestHungDatabase_isReadFromAnotherReplica(t *testing.T) {
 	go func() {
 		result <- cluster.Nodes[(owner.Index+1)%len(cluster.Nodes)].TryCall(http.MethodGet, "/v1/repos/"+repositoryName+"/archive", nil, nil)
 	}()
-	// A move of the leadership, which a busy machine can cause, hides the bug.
-	knownbug.AllowFailure(t, "a hung database file blocks its repository", func(t require.TestingT) {
-		require.Eventually(t, func() bool { return len(result) > 0 }, 5*time.Second, 10*time.Millisecond)
-		require.NoError(t, <-result)
-	})
+	require.Eventually(t, func() bool { return len(result) > 0 }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, <-result)
 }

@@ -42,7 +42,7 @@ var (
 		Name: "gitfleet_node_faulty", Help: "1 while this node refuses requests because its disk, its workers or its new connections make no progress.",
 	})
 	stallGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "gitfleet_node_stall_seconds", Help: "Longest wait of the last 5 seconds for progress of the disk, the workers or new connections.",
+		Name: "gitfleet_node_stall_seconds", Help: "Longest wait of the last 5 seconds for progress of the disk, a database, the workers or new connections.",
 	}, []string{"resource"})
 )
 

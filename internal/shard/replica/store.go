@@ -44,6 +44,8 @@ type Config struct {
 	Workers       *worker.Pool
 	Extents       *filestore.Store
 	Disk          *diskspace.Monitor
+	// OnSlowDatabaseCall, if not nil, repeatedly receives the database of each slow call. It must not block.
+	OnSlowDatabaseCall func(path string)
 }
 
 // Store holds the data shard replicas of one node.
