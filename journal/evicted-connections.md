@@ -20,3 +20,6 @@ The seed's 28 faults passed once with the fix, in 132,049 operations. Its bursts
 
 **Open:** A connection that is evicted during its TLS handshake cannot receive a response. Waiting for the handshake would let idle clients delay every new connection.
 `TestServer_evictionRefusesAConnectionBeforeItsTLSHandshake` is expected to fail. The [preemption of transfers](../docs/limits.md#connections) is unchanged, and still closes a connection.
+
+No complete fix exists. A 429 needs a finished handshake, whose pace the client sets. With finitely many descriptors, a node must either close
+unfinished handshakes or let silent ones keep every new client out. Such a client has sent no request, so it can always retry.

@@ -15,7 +15,9 @@ A small push to another namespace then took 11 s instead of 16 ms, which breaks 
 The queue of `dedicatedWorkers` admits as many calls as there are workers, about 16 on such a node. A clone keeps its worker while it waits for a
 derivation, and `maxDeriveWaitCount` counts for each worker, so it never refuses one.
 
-**Decision.** The default stays. Before it can change, a call that waits for a derivation must release its worker, or some workers must be
-reserved for short calls. Neither was tried.
+**Fix of the blocking.** A call that has waited 100 ms for a derivation moves to an exclusive worker
+(`TestHost_Fetch_releasesDedicatedWorkerWhileItWaitsForADerivation`). On four cores, the slowest small push took 0.17 s instead of 12.1 s, and the clones 37 s instead of 30 s.
+
+**Decision.** The default stays. The fault and load tests above were not repeated with this fix, and at 2 GiB the setting exceeds the node's memory plan.
 
 **Test.** `TestWorkers_eachActiveRepositoryHasItsOwnByDefault` is an expected failure. It passed with the changed default.

@@ -24,3 +24,6 @@ resets it was over 90% at three times. Beyond about three times the peak, the ha
 
 **Not fixed.** `bench overload` at three times the peak, with TLS and three nodes on one core, got no refusal with or without resets. Goodput was 1,078 and 1,292
 operations/s, and the generator dropped over 21,000 arrivals because its 8,000 clients were waiting. The backlog probably precedes the handshake, where the limiter does not see it.
+
+No change to the limiter can fix that. A 429 must follow a handshake, so once connections arrive faster than the processors complete handshakes,
+the excess can only wait or be closed. A proxy that ends TLS on other machines removes that limit.
