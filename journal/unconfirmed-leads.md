@@ -4,13 +4,10 @@ Independent model-run tests of commits fffb84b to a01d1dc reported these. None h
 
 | Observation | Seen |
 | --- | --- |
-| A node exited without a message around a pause of 1 s | Once |
+| A node exited without a message around a pause of 1 s. [One possible cause](lost-fatal-message.md) of the silence is fixed | Once |
 | A prune across a failover reported `removed_objects` 0 | Under random faults |
 | The copy of a forwarded landing was reported as rejected after a restart of all nodes | Under random faults |
-| A disk error gave a push 500 | Once |
 | Restarted or lagging replicas log a damaged or missing database without a disk fault | By three tests, without an effect on clients |
-| A damaged inode of the directory `blobs/SHARD` makes the node exit at start | Once |
-| With a limit of 384 descriptors, a node that served no client ran out of them, as 5c1499f does | Once |
 | Behind a proxy, a refused push becomes 504, so an import is not retried under overload | Only by reading |
 
 The upgrade test still has no scenario for the mark of a deferred append or for method 163, and does not assert the effect of method 43.
