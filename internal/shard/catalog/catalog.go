@@ -161,7 +161,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		return Outcome{Err: c.revokeToken(command.Revoke)}
 	case command.AppendEvents != nil:
 		c.appendToFeeds(command)
-	case command.TrimOutbox != nil:
+	case command.TrimOutbox != nil || command.FeedDeliveries != nil:
+		c.recordFeedDeliveries(command.FeedDeliveries)
 		c.trimOutbox(command.TrimOutbox)
 	case command.Recovery != nil:
 		c.advanceRecovery(command.Recovery)

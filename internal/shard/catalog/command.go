@@ -64,6 +64,8 @@ type Command struct {
 	AppendEvents []*OutboxEvent `msg:"fa,omitempty"`
 	// TrimOutbox lists the log indexes of events that their feeds have stored.
 	TrimOutbox []uint64 `msg:"fk,omitempty"`
+	// FeedDeliveries, from cluster version 4, can accompany TrimOutbox.
+	FeedDeliveries []FeedDelivery `msg:"fd,omitempty"`
 	// Recovery begins an epoch or advances its phase.
 	Recovery    *Recovery  `msg:"rc,omitempty"`
 	RestorePins []PinClaim `msg:"rp,omitempty"`
@@ -289,4 +291,10 @@ func (c *Command) GetEffect() *Effect {
 		return c.Import.Effect
 	}
 	return nil
+}
+
+// FeedDelivery is the newest cursor of the feeds of Shard when they acknowledged events.
+type FeedDelivery struct {
+	Shard  model.ShardID    `msg:"s"`
+	Cursor model.FeedCursor `msg:"c"`
 }

@@ -214,8 +214,8 @@ func (z *ClonedTips) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(44)
-	var zb0001Mask uint64 /* 44 bits */
+	zb0001Len := uint32(45)
+	var zb0001Mask uint64 /* 45 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -333,65 +333,69 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Recovery == nil {
+	if z.FeedDeliveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.RestorePins == nil {
+	if z.Recovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.RecordPins == nil {
+	if z.RestorePins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.MarkLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.ClearLost == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.ReviewLineage == nil {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.FreezeLineage == nil {
+	if z.ReviewLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.FinishReview == nil {
+	if z.FreezeLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.FinishCollection == nil {
+	if z.FinishReview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.MarkGarbage == nil {
+	if z.FinishCollection == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.MarkLostLayers == nil {
+	if z.MarkGarbage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.AddClonedTips == nil {
+	if z.MarkLostLayers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Collect == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Expire == false {
+	if z.Collect == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -760,6 +764,28 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "fd"
+			o = append(o, 0xa2, 0x66, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.FeedDeliveries)))
+			for za0007 := range z.FeedDeliveries {
+				// map header, size 2
+				// string "s"
+				o = append(o, 0x82, 0xa1, 0x73)
+				o, err = z.FeedDeliveries[za0007].Shard.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FeedDeliveries", za0007, "Shard")
+					return
+				}
+				// string "c"
+				o = append(o, 0xa1, 0x63)
+				o, err = z.FeedDeliveries[za0007].Cursor.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FeedDeliveries", za0007, "Cursor")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.Recovery == nil {
@@ -778,75 +804,75 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Recovery.Phase))
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
-			for za0007 := range z.RestorePins {
-				o, err = z.RestorePins[za0007].MarshalMsg(o)
+			for za0008 := range z.RestorePins {
+				o, err = z.RestorePins[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0007)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "ra"
-			o = append(o, 0xa2, 0x72, 0x61)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
-			for za0008 := range z.RecordPins {
-				o, err = z.RecordPins[za0008].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0008)
+					err = msgp.WrapError(err, "RestorePins", za0008)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "ml"
-			o = append(o, 0xa2, 0x6d, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
-			for za0009 := range z.MarkLost {
-				// map header, size 2
-				// string "r"
-				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.MarkLost[za0009].Repo.MarshalMsg(o)
+			// string "ra"
+			o = append(o, 0xa2, 0x72, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
+			for za0009 := range z.RecordPins {
+				o, err = z.RecordPins[za0009].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0009, "Repo")
-					return
-				}
-				// string "b"
-				o = append(o, 0xa1, 0x62)
-				o, err = z.MarkLost[za0009].Extent.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0009, "Extent")
+					err = msgp.WrapError(err, "RecordPins", za0009)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
-			// string "ul"
-			o = append(o, 0xa2, 0x75, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
-			for za0010 := range z.ClearLost {
+			// string "ml"
+			o = append(o, 0xa2, 0x6d, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
+			for za0010 := range z.MarkLost {
 				// map header, size 2
 				// string "r"
 				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.ClearLost[za0010].Repo.MarshalMsg(o)
+				o, err = z.MarkLost[za0010].Repo.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0010, "Repo")
+					err = msgp.WrapError(err, "MarkLost", za0010, "Repo")
 					return
 				}
 				// string "b"
 				o = append(o, 0xa1, 0x62)
-				o, err = z.ClearLost[za0010].Extent.MarshalMsg(o)
+				o, err = z.MarkLost[za0010].Extent.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0010, "Extent")
+					err = msgp.WrapError(err, "MarkLost", za0010, "Extent")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+			// string "ul"
+			o = append(o, 0xa2, 0x75, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
+			for za0011 := range z.ClearLost {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o, err = z.ClearLost[za0011].Repo.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0011, "Repo")
+					return
+				}
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o, err = z.ClearLost[za0011].Extent.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0011, "Extent")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "hr"
 			o = append(o, 0xa2, 0x68, 0x72)
 			if z.ReviewLineage == nil {
@@ -859,7 +885,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "hz"
 			o = append(o, 0xa2, 0x68, 0x7a)
 			if z.FreezeLineage == nil {
@@ -872,25 +898,25 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "hf"
 			o = append(o, 0xa2, 0x68, 0x66)
 			if z.FinishReview == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0009Len := uint32(3)
-				var zb0009Mask uint8 /* 3 bits */
-				_ = zb0009Mask
+				zb0010Len := uint32(3)
+				var zb0010Mask uint8 /* 3 bits */
+				_ = zb0010Mask
 				if z.FinishReview.MarkTime == 0 {
-					zb0009Len--
-					zb0009Mask |= 0x2
+					zb0010Len--
+					zb0010Mask |= 0x2
 				}
-				// variable map header, size zb0009Len
-				o = append(o, 0x80|uint8(zb0009Len))
+				// variable map header, size zb0010Len
+				o = append(o, 0x80|uint8(zb0010Len))
 
 				// skip if no fields are to be emitted
-				if zb0009Len != 0 {
+				if zb0010Len != 0 {
 					// string "r"
 					o = append(o, 0xa1, 0x72)
 					o, err = z.FinishReview.Repo.MarshalMsg(o)
@@ -898,7 +924,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "FinishReview", "Repo")
 						return
 					}
-					if (zb0009Mask & 0x2) == 0 { // if not omitted
+					if (zb0010Mask & 0x2) == 0 { // if not omitted
 						// string "t"
 						o = append(o, 0xa1, 0x74)
 						o = msgp.AppendInt64(o, z.FinishReview.MarkTime)
@@ -909,7 +935,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "hc"
 			o = append(o, 0xa2, 0x68, 0x63)
 			if z.FinishCollection == nil {
@@ -922,7 +948,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "hm"
 			o = append(o, 0xa2, 0x68, 0x6d)
 			if z.MarkGarbage == nil {
@@ -935,47 +961,47 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "hl"
 			o = append(o, 0xa2, 0x68, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLostLayers)))
-			for za0011 := range z.MarkLostLayers {
+			for za0012 := range z.MarkLostLayers {
 				// map header, size 2
 				// string "f"
 				o = append(o, 0x82, 0xa1, 0x66)
-				o, err = z.MarkLostLayers[za0011].Fork.MarshalMsg(o)
+				o, err = z.MarkLostLayers[za0012].Fork.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLostLayers", za0011, "Fork")
+					err = msgp.WrapError(err, "MarkLostLayers", za0012, "Fork")
 					return
 				}
 				// string "l"
 				o = append(o, 0xa1, 0x6c)
-				o, err = z.MarkLostLayers[za0011].Layer.MarshalMsg(o)
+				o, err = z.MarkLostLayers[za0012].Layer.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLostLayers", za0011, "Layer")
+					err = msgp.WrapError(err, "MarkLostLayers", za0012, "Layer")
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "ct"
 			o = append(o, 0xa2, 0x63, 0x74)
 			if z.AddClonedTips == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0011Len := uint32(3)
-				var zb0011Mask uint8 /* 3 bits */
-				_ = zb0011Mask
+				zb0012Len := uint32(3)
+				var zb0012Mask uint8 /* 3 bits */
+				_ = zb0012Mask
 				if z.AddClonedTips.CollectedSeq == 0 {
-					zb0011Len--
-					zb0011Mask |= 0x2
+					zb0012Len--
+					zb0012Mask |= 0x2
 				}
-				// variable map header, size zb0011Len
-				o = append(o, 0x80|uint8(zb0011Len))
+				// variable map header, size zb0012Len
+				o = append(o, 0x80|uint8(zb0012Len))
 
 				// skip if no fields are to be emitted
-				if zb0011Len != 0 {
+				if zb0012Len != 0 {
 					// string "r"
 					o = append(o, 0xa1, 0x72)
 					o, err = z.AddClonedTips.Repo.MarshalMsg(o)
@@ -983,7 +1009,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "AddClonedTips", "Repo")
 						return
 					}
-					if (zb0011Mask & 0x2) == 0 { // if not omitted
+					if (zb0012Mask & 0x2) == 0 { // if not omitted
 						// string "c"
 						o = append(o, 0xa1, 0x63)
 						o = msgp.AppendUint64(o, z.AddClonedTips.CollectedSeq)
@@ -994,17 +1020,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1592,6 +1618,54 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "fd":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FeedDeliveries")
+				return
+			}
+			if cap(z.FeedDeliveries) >= int(zb0012) {
+				z.FeedDeliveries = (z.FeedDeliveries)[:zb0012]
+			} else {
+				z.FeedDeliveries = make([]FeedDelivery, zb0012)
+			}
+			for za0007 := range z.FeedDeliveries {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FeedDeliveries", za0007)
+					return
+				}
+				for zb0013 > 0 {
+					zb0013--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FeedDeliveries", za0007)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "s":
+						bts, err = z.FeedDeliveries[za0007].Shard.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FeedDeliveries", za0007, "Shard")
+							return
+						}
+					case "c":
+						bts, err = z.FeedDeliveries[za0007].Cursor.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FeedDeliveries", za0007, "Cursor")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FeedDeliveries", za0007)
+							return
+						}
+					}
+				}
+			}
 		case "rc":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1603,14 +1677,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recovery == nil {
 					z.Recovery = new(Recovery)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recovery")
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0014 > 0 {
+					zb0014--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Recovery")
@@ -1625,13 +1699,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "p":
 						{
-							var zb0013 uint8
-							zb0013, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0015 uint8
+							zb0015, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Recovery", "Phase")
 								return
 							}
-							z.Recovery.Phase = RecoveryPhase(zb0013)
+							z.Recovery.Phase = RecoveryPhase(zb0015)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -1643,134 +1717,134 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "rp":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RestorePins")
 				return
 			}
-			if cap(z.RestorePins) >= int(zb0014) {
-				z.RestorePins = (z.RestorePins)[:zb0014]
+			if cap(z.RestorePins) >= int(zb0016) {
+				z.RestorePins = (z.RestorePins)[:zb0016]
 			} else {
-				z.RestorePins = make([]PinClaim, zb0014)
+				z.RestorePins = make([]PinClaim, zb0016)
 			}
-			for za0007 := range z.RestorePins {
-				bts, err = z.RestorePins[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.RestorePins {
+				bts, err = z.RestorePins[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0007)
+					err = msgp.WrapError(err, "RestorePins", za0008)
 					return
 				}
 			}
 		case "ra":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecordPins")
 				return
 			}
-			if cap(z.RecordPins) >= int(zb0015) {
-				z.RecordPins = (z.RecordPins)[:zb0015]
+			if cap(z.RecordPins) >= int(zb0017) {
+				z.RecordPins = (z.RecordPins)[:zb0017]
 			} else {
-				z.RecordPins = make([]PinClaim, zb0015)
+				z.RecordPins = make([]PinClaim, zb0017)
 			}
-			for za0008 := range z.RecordPins {
-				bts, err = z.RecordPins[za0008].UnmarshalMsg(bts)
+			for za0009 := range z.RecordPins {
+				bts, err = z.RecordPins[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0008)
+					err = msgp.WrapError(err, "RecordPins", za0009)
 					return
 				}
 			}
 		case "ml":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLost")
 				return
 			}
-			if cap(z.MarkLost) >= int(zb0016) {
-				z.MarkLost = (z.MarkLost)[:zb0016]
+			if cap(z.MarkLost) >= int(zb0018) {
+				z.MarkLost = (z.MarkLost)[:zb0018]
 			} else {
-				z.MarkLost = make([]ExtentKey, zb0016)
+				z.MarkLost = make([]ExtentKey, zb0018)
 			}
-			for za0009 := range z.MarkLost {
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0009)
-					return
-				}
-				for zb0017 > 0 {
-					zb0017--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "MarkLost", za0009)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "r":
-						bts, err = z.MarkLost[za0009].Repo.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0009, "Repo")
-							return
-						}
-					case "b":
-						bts, err = z.MarkLost[za0009].Extent.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0009, "Extent")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0009)
-							return
-						}
-					}
-				}
-			}
-		case "ul":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ClearLost")
-				return
-			}
-			if cap(z.ClearLost) >= int(zb0018) {
-				z.ClearLost = (z.ClearLost)[:zb0018]
-			} else {
-				z.ClearLost = make([]ExtentKey, zb0018)
-			}
-			for za0010 := range z.ClearLost {
+			for za0010 := range z.MarkLost {
 				var zb0019 uint32
 				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0010)
+					err = msgp.WrapError(err, "MarkLost", za0010)
 					return
 				}
 				for zb0019 > 0 {
 					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "ClearLost", za0010)
+						err = msgp.WrapError(err, "MarkLost", za0010)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "r":
-						bts, err = z.ClearLost[za0010].Repo.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0010].Repo.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0010, "Repo")
+							err = msgp.WrapError(err, "MarkLost", za0010, "Repo")
 							return
 						}
 					case "b":
-						bts, err = z.ClearLost[za0010].Extent.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0010].Extent.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0010, "Extent")
+							err = msgp.WrapError(err, "MarkLost", za0010, "Extent")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0010)
+							err = msgp.WrapError(err, "MarkLost", za0010)
+							return
+						}
+					}
+				}
+			}
+		case "ul":
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClearLost")
+				return
+			}
+			if cap(z.ClearLost) >= int(zb0020) {
+				z.ClearLost = (z.ClearLost)[:zb0020]
+			} else {
+				z.ClearLost = make([]ExtentKey, zb0020)
+			}
+			for za0011 := range z.ClearLost {
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0011)
+					return
+				}
+				for zb0021 > 0 {
+					zb0021--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ClearLost", za0011)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "r":
+						bts, err = z.ClearLost[za0011].Repo.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ClearLost", za0011, "Repo")
+							return
+						}
+					case "b":
+						bts, err = z.ClearLost[za0011].Extent.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ClearLost", za0011, "Extent")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ClearLost", za0011)
 							return
 						}
 					}
@@ -1821,14 +1895,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishReview == nil {
 					z.FinishReview = new(HousekeepingTask)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishReview")
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishReview")
@@ -1897,48 +1971,48 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "hl":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLostLayers")
 				return
 			}
-			if cap(z.MarkLostLayers) >= int(zb0021) {
-				z.MarkLostLayers = (z.MarkLostLayers)[:zb0021]
+			if cap(z.MarkLostLayers) >= int(zb0023) {
+				z.MarkLostLayers = (z.MarkLostLayers)[:zb0023]
 			} else {
-				z.MarkLostLayers = make([]LostLayer, zb0021)
+				z.MarkLostLayers = make([]LostLayer, zb0023)
 			}
-			for za0011 := range z.MarkLostLayers {
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0012 := range z.MarkLostLayers {
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLostLayers", za0011)
+					err = msgp.WrapError(err, "MarkLostLayers", za0012)
 					return
 				}
-				for zb0022 > 0 {
-					zb0022--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "MarkLostLayers", za0011)
+						err = msgp.WrapError(err, "MarkLostLayers", za0012)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "f":
-						bts, err = z.MarkLostLayers[za0011].Fork.UnmarshalMsg(bts)
+						bts, err = z.MarkLostLayers[za0012].Fork.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLostLayers", za0011, "Fork")
+							err = msgp.WrapError(err, "MarkLostLayers", za0012, "Fork")
 							return
 						}
 					case "l":
-						bts, err = z.MarkLostLayers[za0011].Layer.UnmarshalMsg(bts)
+						bts, err = z.MarkLostLayers[za0012].Layer.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLostLayers", za0011, "Layer")
+							err = msgp.WrapError(err, "MarkLostLayers", za0012, "Layer")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLostLayers", za0011)
+							err = msgp.WrapError(err, "MarkLostLayers", za0012)
 							return
 						}
 					}
@@ -1955,14 +2029,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AddClonedTips == nil {
 					z.AddClonedTips = new(ClonedTips)
 				}
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AddClonedTips")
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AddClonedTips")
@@ -2144,27 +2218,31 @@ func (z *Command) Msgsize() (s int) {
 			s += z.AppendEvents[za0005].Msgsize()
 		}
 	}
-	s += 3 + msgp.ArrayHeaderSize + (len(z.TrimOutbox) * (msgp.Uint64Size)) + 3
+	s += 3 + msgp.ArrayHeaderSize + (len(z.TrimOutbox) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
+	for za0007 := range z.FeedDeliveries {
+		s += 1 + 2 + z.FeedDeliveries[za0007].Shard.Msgsize() + 2 + z.FeedDeliveries[za0007].Cursor.Msgsize()
+	}
+	s += 3
 	if z.Recovery == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 2 + z.Recovery.Epoch.Msgsize() + 2 + msgp.Uint8Size
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0007 := range z.RestorePins {
-		s += z.RestorePins[za0007].Msgsize()
+	for za0008 := range z.RestorePins {
+		s += z.RestorePins[za0008].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0008 := range z.RecordPins {
-		s += z.RecordPins[za0008].Msgsize()
+	for za0009 := range z.RecordPins {
+		s += z.RecordPins[za0009].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0009 := range z.MarkLost {
-		s += 1 + 2 + z.MarkLost[za0009].Repo.Msgsize() + 2 + z.MarkLost[za0009].Extent.Msgsize()
+	for za0010 := range z.MarkLost {
+		s += 1 + 2 + z.MarkLost[za0010].Repo.Msgsize() + 2 + z.MarkLost[za0010].Extent.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0010 := range z.ClearLost {
-		s += 1 + 2 + z.ClearLost[za0010].Repo.Msgsize() + 2 + z.ClearLost[za0010].Extent.Msgsize()
+	for za0011 := range z.ClearLost {
+		s += 1 + 2 + z.ClearLost[za0011].Repo.Msgsize() + 2 + z.ClearLost[za0011].Extent.Msgsize()
 	}
 	s += 3
 	if z.ReviewLineage == nil {
@@ -2197,8 +2275,8 @@ func (z *Command) Msgsize() (s int) {
 		s += z.MarkGarbage.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0011 := range z.MarkLostLayers {
-		s += 1 + 2 + z.MarkLostLayers[za0011].Fork.Msgsize() + 2 + z.MarkLostLayers[za0011].Layer.Msgsize()
+	for za0012 := range z.MarkLostLayers {
+		s += 1 + 2 + z.MarkLostLayers[za0012].Fork.Msgsize() + 2 + z.MarkLostLayers[za0012].Layer.Msgsize()
 	}
 	s += 3
 	if z.AddClonedTips == nil {
@@ -2720,6 +2798,75 @@ func (z *ExtentKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExtentKey) Msgsize() (s int) {
 	s = 1 + 2 + z.Repo.Msgsize() + 2 + z.Extent.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FeedDelivery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "s"
+	o = append(o, 0x82, 0xa1, 0x73)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	// string "c"
+	o = append(o, 0xa1, 0x63)
+	o, err = z.Cursor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cursor")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FeedDelivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "s":
+			bts, err = z.Shard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+		case "c":
+			bts, err = z.Cursor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FeedDelivery) Msgsize() (s int) {
+	s = 1 + 2 + z.Shard.Msgsize() + 2 + z.Cursor.Msgsize()
 	return
 }
 

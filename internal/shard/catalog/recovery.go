@@ -27,6 +27,9 @@ func (c *Catalog) loadRecovery() Recovery {
 }
 
 func (c *Catalog) advanceRecovery(next *Recovery) {
+	if next.Epoch > c.recovery.Epoch {
+		c.recordFeedEpochEnd()
+	}
 	if next.Epoch > c.recovery.Epoch || next.Epoch == c.recovery.Epoch && next.Phase > c.recovery.Phase {
 		c.recovery = *next
 		c.putRow(recoveryKey, next)

@@ -21,6 +21,8 @@ const (
 	outboxTable            = "e" // log index -> OutboxEvent
 	feedTable              = "f" // namespace, "/", position -> feedRow
 	feedSummaryTable       = "g" // namespace -> feedSummary
+	feedDeliveryTable      = "D" // feed shard, its epoch -> numberRow (last acknowledged position)
+	feedEpochEndTable      = "G" // epoch -> numberRow (last position of the feeds in it)
 	feedOriginTable        = "h" // shard, and the epoch unless it is the highest -> Origin of its last event in this shard's feeds
 	idempotencyRecordTable = "i" // idempotency key -> idempotencyRecordRow
 	clonedTipTable         = "j" // repository id -> ClonedTips

@@ -3,14 +3,17 @@ package owner
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
-	"gitfleet/internal/worker/actorapi"
 )
 
 // The leader of a feed shard holds the forwarders' calls and commits them in one entry. A forwarder
@@ -34,6 +37,9 @@ type feedBuffer struct {
 	changed chan struct{}
 	// senderEpochs has the highest epoch of each eventSender, whose events may be uncommitted.
 	senderEpochs map[model.ShardID]model.RecoveryEpoch
+	// gapResults maps a cursor's epoch and the current one to the result of findFeedGap.
+	gapResults  sync.Map
+	gapSearches singleflight.Group
 }
 
 type feedBatch struct {
@@ -112,7 +118,11 @@ func (b *feedBuffer) endWaits() {
 	}
 }
 
-func (l leader) appendEvents(ctx context.Context, call *appendEventsCall) (*actorapi.Empty, error) {
+func (l leader) appendEvents(ctx context.Context, call *appendEventsCall) (*appendEventsResponse, error) {
+	// After newer events, the feed would take the dropped ones that a sender's next leader repeats for duplicates.
+	if slices.ContainsFunc(call.UnrecordedEpochs, func(epoch model.RecoveryEpoch) bool { return epoch != model.GetRecoveryEpoch(l.term) }) {
+		return nil, status.Errorf(status.Conflict, "a sender has not recorded its deliveries to another epoch of shard %d", l.shard.id)
+	}
 	for _, sender := range call.Senders {
 		if err := l.checkEventSender(ctx, sender); err != nil {
 			return nil, err
@@ -123,14 +133,30 @@ func (l leader) appendEvents(ctx context.Context, call *appendEventsCall) (*acto
 		return err
 	})
 	<-batch.done
-	return nil, batch.err
+	if batch.err != nil || l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+		return nil, batch.err
+	}
+	response := &appendEventsResponse{Cursor: new(model.FeedCursor)}
+	return response, l.replica.ViewCatalog(func(c *catalog.Catalog) error {
+		_, *response.Cursor = c.GetFeedBounds("")
+		return nil
+	})
 }
 
 func (l leader) readFeed(ctx context.Context, call *shardapi.FeedCall) (*shardapi.FeedPage, error) {
 	if call.Search != nil {
 		return l.searchFeed(ctx, call)
 	}
+	if call.Start == 0 || call.Start == shardapi.StartAtCursor {
+		cursor, err := l.translateFeedCursor(call.Cursor)
+		if err != nil {
+			return nil, err
+		}
+		call = new(*call)
+		call.Cursor = cursor
+	}
 	if call.Start != 0 {
+		_ = l.recordFirstFeedDelivery() // Without it, a recovery invalidates the stream's cursors.
 		return l.startFeed(ctx, call)
 	}
 	for deadline := time.Now().Add(feedWaitTimeout); ; {

@@ -19,9 +19,10 @@ var (
 	readForksMethod = transport.NewMethod[readForksCall, shardapi.Repositories](193).WithTimeout(transport.ShortTimeout)
 	clockMethod     = transport.NewMethod[actorapi.Empty, unixMilliseconds](114).WithTimeout(transport.ShortTimeout)
 
-	recordDerivationMethod = transport.NewMethod[derivationCall, actorapi.Empty](187).WithTimeout(transport.ShortTimeout)
-	appendEventsMethod     = transport.NewMethod[appendEventsCall, actorapi.Empty](204).WithTimeout(transport.ShortTimeout)
-	reclaimSpaceMethod     = transport.NewMethod[shardCall, actorapi.Empty](188).WithTimeout(transport.ShortTimeout)
+	recordDerivationMethod   = transport.NewMethod[derivationCall, actorapi.Empty](187).WithTimeout(transport.ShortTimeout)
+	appendEventsMethod       = transport.NewMethod[appendEventsCall, appendEventsResponse](204).WithTimeout(transport.ShortTimeout)
+	listFeedDeliveriesMethod = transport.NewMethod[feedDeliveriesCall, feedDeliveriesResponse](205).WithTimeout(transport.ShortTimeout)
+	reclaimSpaceMethod       = transport.NewMethod[shardCall, actorapi.Empty](188).WithTimeout(transport.ShortTimeout)
 )
 
 type appendEventsCall struct {
@@ -29,7 +30,20 @@ type appendEventsCall struct {
 	Events []*catalog.OutboxEvent
 	// Senders has each shard of Events whose leader is in a recovery epoch.
 	Senders []eventSender `msg:",omitempty"`
+	// UnrecordedEpochs has the epochs of Shard in which the senders have made deliveries that their logs lack.
+	UnrecordedEpochs []model.RecoveryEpoch `msg:",omitempty"`
 }
+
+type appendEventsResponse struct {
+	// Cursor, from cluster version 4, is not before any of the events.
+	Cursor *model.FeedCursor `msg:",omitempty"`
+}
+
+type feedDeliveriesCall struct{ Shard, FeedShard model.ShardID }
+
+func (c *feedDeliveriesCall) FindShard(int) model.ShardID { return c.Shard }
+
+type feedDeliveriesResponse struct{ Cursors []model.FeedCursor }
 
 type eventSender struct {
 	Shard model.ShardID

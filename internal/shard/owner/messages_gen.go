@@ -13,12 +13,16 @@ import (
 func (z *appendEventsCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Senders == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.UnrecordedEpochs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -64,6 +68,18 @@ func (z *appendEventsCall) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Senders[za0002].Epoch.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Senders", za0002, "Epoch")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "UnrecordedEpochs"
+			o = append(o, 0xb0, 0x55, 0x6e, 0x72, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.UnrecordedEpochs)))
+			for za0003 := range z.UnrecordedEpochs {
+				o, err = z.UnrecordedEpochs[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "UnrecordedEpochs", za0003)
 					return
 				}
 			}
@@ -174,6 +190,25 @@ func (z *appendEventsCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "UnrecordedEpochs":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnrecordedEpochs")
+				return
+			}
+			if cap(z.UnrecordedEpochs) >= int(zb0005) {
+				z.UnrecordedEpochs = (z.UnrecordedEpochs)[:zb0005]
+			} else {
+				z.UnrecordedEpochs = make([]model.RecoveryEpoch, zb0005)
+			}
+			for za0003 := range z.UnrecordedEpochs {
+				bts, err = z.UnrecordedEpochs[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnrecordedEpochs", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -199,6 +234,97 @@ func (z *appendEventsCall) Msgsize() (s int) {
 	s += 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Senders {
 		s += 1 + 6 + z.Senders[za0002].Shard.Msgsize() + 6 + z.Senders[za0002].Epoch.Msgsize()
+	}
+	s += 17 + msgp.ArrayHeaderSize
+	for za0003 := range z.UnrecordedEpochs {
+		s += z.UnrecordedEpochs[za0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *appendEventsResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(1)
+	var zb0001Mask uint8 /* 1 bits */
+	_ = zb0001Mask
+	if z.Cursor == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+	if (zb0001Mask & 0x1) == 0 { // if not omitted
+		// string "Cursor"
+		o = append(o, 0xa6, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72)
+		if z.Cursor == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Cursor.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor")
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *appendEventsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Cursor":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Cursor = nil
+			} else {
+				if z.Cursor == nil {
+					z.Cursor = new(model.FeedCursor)
+				}
+				bts, err = z.Cursor.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cursor")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *appendEventsResponse) Msgsize() (s int) {
+	s = 1 + 7
+	if z.Cursor == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Cursor.Msgsize()
 	}
 	return
 }
@@ -433,6 +559,150 @@ func (z *eventSender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *eventSender) Msgsize() (s int) {
 	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Epoch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *feedDeliveriesCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Shard"
+	o = append(o, 0x82, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	// string "FeedShard"
+	o = append(o, 0xa9, 0x46, 0x65, 0x65, 0x64, 0x53, 0x68, 0x61, 0x72, 0x64)
+	o, err = z.FeedShard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FeedShard")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *feedDeliveriesCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shard":
+			bts, err = z.Shard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+		case "FeedShard":
+			bts, err = z.FeedShard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FeedShard")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *feedDeliveriesCall) Msgsize() (s int) {
+	s = 1 + 6 + z.Shard.Msgsize() + 10 + z.FeedShard.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *feedDeliveriesResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Cursors"
+	o = append(o, 0x81, 0xa7, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cursors)))
+	for za0001 := range z.Cursors {
+		o, err = z.Cursors[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *feedDeliveriesResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Cursors":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursors")
+				return
+			}
+			if cap(z.Cursors) >= int(zb0002) {
+				z.Cursors = (z.Cursors)[:zb0002]
+			} else {
+				z.Cursors = make([]model.FeedCursor, zb0002)
+			}
+			for za0001 := range z.Cursors {
+				bts, err = z.Cursors[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cursors", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *feedDeliveriesResponse) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Cursors {
+		s += z.Cursors[za0001].Msgsize()
+	}
 	return
 }
 

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
 )
 
@@ -27,6 +28,10 @@ type outbox struct {
 	mutex            sync.Mutex
 	queuedIndex      uint64
 	deliveredIndexes []uint64
+	// unrecordedDeliveries has the last cursor of each feed shard that acknowledged events of deliveredIndexes.
+	unrecordedDeliveries map[model.ShardID]model.FeedCursor
+	// isTrimRequested is set if a feed shard may refuse events until unrecordedDeliveries is in the log.
+	isTrimRequested bool
 }
 
 // runOutbox queues what earlier leaders have left, and trims the outbox.
@@ -34,7 +39,7 @@ func (s *shard) runOutbox() {
 	s.runLeaderLoop("outbox", s.observer.outboxSignal, func(l leader) (time.Duration, error) {
 		current := s.outbox.Load()
 		if current == nil || current.leader.term != l.term {
-			current = &outbox{leader: l, trimmedAt: time.Now()}
+			current = &outbox{leader: l, trimmedAt: time.Now(), unrecordedDeliveries: map[model.ShardID]model.FeedCursor{}}
 			s.outbox.Store(current)
 		}
 		queuedCount, queueErr := current.queueEvents()
@@ -79,18 +84,42 @@ func (o *outbox) queueEvents() (queuedCount int, err error) {
 func (o *outbox) trimDelivered() (trimmedCount int, err error) {
 	o.mutex.Lock()
 	indexes := o.deliveredIndexes[:min(len(o.deliveredIndexes), outboxPageSize)]
-	o.mutex.Unlock()
-	if len(indexes) == 0 || len(indexes) < outboxPageSize && time.Since(o.trimmedAt) < maintenanceInterval {
+	if len(indexes) == 0 || len(indexes) < outboxPageSize && time.Since(o.trimmedAt) < maintenanceInterval && !o.isTrimRequested {
+		o.mutex.Unlock()
 		return 0, nil
 	}
-	if _, err := o.leader.propose(&catalog.Command{TrimOutbox: indexes}); err != nil {
+	command := &catalog.Command{TrimOutbox: indexes}
+	for shard, cursor := range o.unrecordedDeliveries {
+		command.FeedDeliveries = append(command.FeedDeliveries, catalog.FeedDelivery{Shard: shard, Cursor: cursor})
+	}
+	o.mutex.Unlock()
+	if _, err := o.leader.propose(command); err != nil {
 		return 0, err
 	}
 	o.trimmedAt = time.Now()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.deliveredIndexes = o.deliveredIndexes[len(indexes):]
+	o.deliveredIndexes, o.isTrimRequested = o.deliveredIndexes[len(indexes):], false
+	for _, recorded := range command.FeedDeliveries {
+		if o.unrecordedDeliveries[recorded.Shard] == recorded.Cursor {
+			delete(o.unrecordedDeliveries, recorded.Shard)
+		}
+	}
 	return len(indexes), nil
+}
+
+func (o *outbox) getUnrecordedDelivery(feedShard model.ShardID) (cursor model.FeedCursor, found bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	cursor, found = o.unrecordedDeliveries[feedShard]
+	return cursor, found
+}
+
+func (o *outbox) requestTrim() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isTrimRequested = true
+	o.leader.shard.observer.outboxSignal.Notify()
 }
 
 // queuedEvent only locates an event, so the queue of an unavailable feed takes little memory.
@@ -108,9 +137,12 @@ func (e queuedEvent) readEvent() *catalog.OutboxEvent {
 	return event
 }
 
-func (e queuedEvent) markDelivered() {
+func (e queuedEvent) markDelivered(feedShard model.ShardID, cursor *model.FeedCursor) {
 	e.outbox.mutex.Lock()
 	defer e.outbox.mutex.Unlock()
+	if cursor != nil {
+		e.outbox.unrecordedDeliveries[feedShard] = *cursor
+	}
 	e.outbox.deliveredIndexes = append(e.outbox.deliveredIndexes, e.index)
 	if len(e.outbox.deliveredIndexes) == outboxPageSize {
 		e.outbox.leader.shard.observer.outboxSignal.Notify()
@@ -175,6 +207,9 @@ func sendEvents(r *router.Router, feedShard model.ShardID, queue []queuedEvent) 
 			if sender.Epoch != 0 && !slices.Contains(call.Senders, sender) {
 				call.Senders = append(call.Senders, sender)
 			}
+			if cursor, found := queue[count].outbox.getUnrecordedDelivery(feedShard); found && !slices.Contains(call.UnrecordedEpochs, cursor.Epoch) {
+				call.UnrecordedEpochs = append(call.UnrecordedEpochs, cursor.Epoch)
+			}
 			ctx = l.ctx
 			byteCount += event.Msgsize()
 		}
@@ -182,11 +217,17 @@ func sendEvents(r *router.Router, feedShard model.ShardID, queue []queuedEvent) 
 	if len(sent) == 0 {
 		return count, nil
 	}
-	if _, err := router.Call(ctx, r, appendEventsMethod, call); err != nil {
+	response, err := router.Call(ctx, r, appendEventsMethod, call)
+	if status.GetCode(err) == status.Conflict {
+		for _, event := range sent {
+			event.outbox.requestTrim()
+		}
+	}
+	if err != nil {
 		return 0, err
 	}
 	for _, event := range sent {
-		event.markDelivered()
+		event.markDelivered(feedShard, response.Cursor)
 	}
 	return count, nil
 }

@@ -122,6 +122,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.ReadEvents, leader.readEvents)
 	handleOnLeader(s, shardapi.ReadFeed, leader.readFeed)
 	handleOnLeader(s, appendEventsMethod, leader.appendEvents)
+	handleOnLeader(s, listFeedDeliveriesMethod, leader.listFeedDeliveries)
 	handleOnLeader(s, shardapi.GetUsage, leader.getUsage)
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)
 	handleOnLeader(s, shardapi.IdempotencyRecord, leader.exchangeIdempotencyRecord)
