@@ -64,7 +64,7 @@ func TestUpgrade_gatewayCompletesTheAnswersOfAReleasedOwner(t *testing.T) {
 
 func TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota(t *testing.T) {
 	t.Parallel()
-	runForRollingReleases(t, func(t *testing.T, release string, version model.ClusterVersion) {
+	runForRollingReleases(t, func(t *testing.T, release string, _ model.ClusterVersion) {
 		d := newDataSet(t, startClusterOfRelease(t, release))
 		flattened := writeFlattenedChain(d, "team")
 		restartWithCurrentBinary(d)
@@ -72,11 +72,9 @@ func TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota(t *testing.T) {
 		d.node.Call(http.MethodPatch, "/v1/repos/"+flattened.Name, map[string]int{"max_bytes": 3 * chainPushBytes}, nil)
 		flattened.CommitFile("small", nil)
 		_, err := flattened.TryGit("push", d.node.GetRemote(flattened.Name), "main")
-		if version >= model.ClusterVersion3 {
-			require.NoError(t, err)
-			return
-		}
-		knownbug.ExpectFailure(t, "copies that 679e562 made count against the quota", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
+		flattened.CommitFile("large", testcluster.GenerateBytes(1<<40, 3*chainPushBytes))
+		_, err = flattened.TryGit("push", d.node.GetRemote(flattened.Name), "main")
 		require.ErrorContains(t, err, "quota exceeded")
 	})
 }

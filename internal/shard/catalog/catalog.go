@@ -164,6 +164,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.TrimOutbox != nil || command.FeedDeliveries != nil:
 		c.recordFeedDeliveries(command.FeedDeliveries)
 		c.trimOutbox(command.TrimOutbox)
+	case command.CreditCopies != nil:
+		c.creditCopies(command.CreditCopies)
 	case command.Recovery != nil:
 		c.advanceRecovery(command.Recovery)
 	case command.RestorePins != nil:

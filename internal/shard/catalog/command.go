@@ -66,6 +66,8 @@ type Command struct {
 	TrimOutbox []uint64 `msg:"fk,omitempty"`
 	// FeedDeliveries, from cluster version 4, can accompany TrimOutbox.
 	FeedDeliveries []FeedDelivery `msg:"fd,omitempty"`
+	// CreditCopies needs cluster version 4.
+	CreditCopies *CopyCredit `msg:"qc,omitempty"`
 	// Recovery begins an epoch or advances its phase.
 	Recovery    *Recovery  `msg:"rc,omitempty"`
 	RestorePins []PinClaim `msg:"rp,omitempty"`
@@ -297,4 +299,10 @@ func (c *Command) GetEffect() *Effect {
 type FeedDelivery struct {
 	Shard  model.ShardID    `msg:"s"`
 	Cursor model.FeedCursor `msg:"c"`
+}
+
+// CopyCredit sets Repository.CopiedBytes if that is 0.
+type CopyCredit struct {
+	Repo        model.RepoID `msg:"r"`
+	CopiedBytes int64        `msg:"b"`
 }

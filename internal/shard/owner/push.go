@@ -127,6 +127,9 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	if err != nil {
 		return status.Errorf(status.Unavailable, "%v", err) // A later leader may have restored it, so the push needs a confirmed read.
 	}
+	if repository, err = l.creditEarlierCopies(repository, batch); err != nil {
+		return err
+	}
 	request := &actorapi.PrepareRequest{Repo: repository.GetActorState(), SizeBytes: repository.SizeBytes, ClusterVersion: l.service.config.Directory.GetClusterVersion()}
 	batch = l.dropCopies(&request.Repo, batch)
 	if len(batch) == 0 {

@@ -1,0 +1,9 @@
+# Copies that 679e562 made counted against the quota
+
+- **Found by** an independent model-run test of operations.
+- **Symptom:** A fork with 100 kB of its own and `max_bytes` of 400 kB refused every push after the upgrade.
+- **Cause:** A flattening records the size of its copies only from cluster version 3.
+- **Fix:** At cluster version 4, the first write to such a fork measures its packs with negative ordinals, which start with the copies, and stores that credit. It is at most the size of the layers that left the lineage.
+- **Cost:** If a merge has added pushes to those packs, some of their bytes can be exempt too. Each write to a fork without credit whose lineage lacks its parent makes one more call to its worker.
+- **Remaining:** No record separates the old copies if 5c1499f has since collected or flattened the fork, or merged its parent into it. Neither does any identify the refs that were copied.
+- **Test:** `TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota`.
