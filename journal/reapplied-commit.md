@@ -11,10 +11,17 @@ The documents admitted it, and a script reproduced it. A replayed commit has oth
 
 The copy must be an ancestor of the commit: the model test showed that a merge can bring an unrelated copy into a fast-forward.
 
-An independent model-run test showed that the change still landed if the trial merge was refused, as for a `merge=union` file. The added and removed lines are then compared instead. That refused a second, equal change of which the first was never undone, so the parent must now lack the change (`TestLanding/duplicate`). A partial revert, or a change that only reorders lines of such a file, still lands again.
+An independent model-run test showed that the change still landed if the trial merge was refused, as for a `merge=union` file. The added and removed lines are then compared instead. That refused a second, equal change of which the first was never undone, so the parent must now lack the change (`TestLanding/duplicate`). A change that only reorders lines has no net lines, so its moved lines are compared. After a partial revert the rebased commit is another change, which lands.
 
-The search covers the newest 10,000 commits below the base, or 64 if every commit time equals its author time. An older copy is not found.
+The search first covered 10,000 commits, or 64 if every commit time equalled its author time. It now follows the history as long as it has a replayed commit in every 10,000.
+The actor keeps a Bloom filter of those commits, so most landings read only the commits since the previous one.
 
-Cost: each landing reads up to 64 commits, and one with rewritten commits up to 10,000. Not measured. A deliberate cherry-pick needs another message.
+| Option for the rest | Result |
+|---|---|
+| Search the whole history | Built. In a fork of 300,000 imported commits, every landing exceeded the shared worker and was repeated in an exclusive one. With a fixed author date each took 2 s. A batch of forks would queue for those few workers |
+| Refuse when the search ends early | It would refuse every landing on a history of over 10,000 commits |
+| Compare more than four copies with one author header and message | With fixed dates and one message, each landing would need a trial merge for every earlier one, and refusing instead would stop such a client at its fifth |
 
-Test: `TestLanding/reapplied` and `TestLanding/attributes`.
+Cost: an actor's first landing walks up to 10,000 commits beyond the last replayed one, and reads those from a day before its author time on. The filter takes at most 1.5 MB. A deliberate cherry-pick needs another message.
+
+Tests: `TestLanding/reapplied`, `/attributes` and `/reordered`, and `TestHost_Prepare_refusesAReappliedCommitFarBehindTheTip`. `TestHost_Prepare_keepsARevertOfAnOldLanding` has the expected failures.

@@ -18,7 +18,6 @@ import (
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -84,6 +83,7 @@ func TestLanding(t *testing.T) {
 		"attributes":  testLandingRefusesAReappliedCommitThatItCannotMerge,
 		"duplicate":   testLandingAcceptsARepeatedChangeThatWasNotUndone,
 		"reordered":   testLandingKeepsTheRevertOfAReordering,
+		"pulls":       testLandingKeepsARevertAfterEveryKindOfPull,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
 		"sizes":       testLandingAcceptsEveryPackSize,
@@ -256,7 +256,7 @@ func testLandingAcceptsARepeatedChangeThatWasNotUndone(f *fixture, namespace str
 	f.createWithLines(name)
 	w := f.cloneRepository(name)
 	f.appendFile(name, "other", []byte("other"))
-	for count := 1; count <= 2; count++ {
+	for count := 1; count <= 4; count++ {
 		w.CommitFile("lines", []byte(formatNumberedLines()+strings.Repeat("pass\n", count)))
 		w.RunGit("commit", "--amend", "--message=Record a result", "--date=2020-01-01T00:00:00Z")
 		landHead(w)
@@ -277,7 +277,31 @@ func testLandingKeepsTheRevertOfAReordering(f *fixture, namespace string) {
 	f.appendFile(name, ".gitattributes", []byte("lines merge=union\n"))
 	w.RunGit("pull", "--rebase")
 	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
-	knownbug.ExpectFailure(f.t, "a reverted reordering of lines lands again", func(t require.TestingT) { require.Error(t, err) })
+	require.ErrorContains(f.t, err, "reapplies")
+}
+
+func testLandingKeepsARevertAfterEveryKindOfPull(f *fixture, namespace string) {
+	for _, option := range []string{"--rebase", "--no-rebase"} {
+		for _, isReverted := range []bool{true, false} {
+			name := fmt.Sprint(namespace, "/app", option, "-", isReverted)
+			f.createWithLines(name)
+			w := f.cloneRepository(name)
+			f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
+			w.CommitFile("lines", []byte(formatNumberedLines(5)))
+			w.RunGit("commit", "--amend", "--cleanup=verbatim", "--message=\nChange\n") // A rebase removes the empty line.
+			landHead(w)
+			if isReverted {
+				f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
+			}
+			w.RunGit("pull", option, "--no-edit")
+			w.CommitFile("next", nil)
+			if _, err := w.TryGit("push", "origin", "HEAD:refs/land/main"); isReverted {
+				require.ErrorContains(f.t, err, "reapplies", option)
+			} else {
+				require.NoError(f.t, err, option)
+			}
+		}
+	}
 }
 
 func testLandingAcceptsParallelWriters(f *fixture, namespace string) {

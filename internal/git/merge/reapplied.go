@@ -5,18 +5,18 @@ import (
 	"cmp"
 	"errors"
 	"hash/maphash"
+	"maps"
 	"math"
+	"slices"
 
-	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
 )
 
 const (
-	// The copy of a reapplied commit is searched among maxSearchedCommits of the branch. If no commit is younger
-	// than its author time, any copy has landed within that second, and minSearchedCommits suffice.
-	minSearchedCommits, maxSearchedCommits = 64, 10_000
+	// maxCommitsBetweenCopies ends a search in imported history, whose length would exceed the budget of a shared worker.
+	maxCommitsBetweenCopies = 10_000
 	// maxClockSkewSeconds is how far the clock of an author may be ahead of that of the server.
 	maxClockSkewSeconds = 24 * 60 * 60
 	// maxComparedCopies bounds the copies with one author header and message whose changes are compared.
@@ -25,10 +25,11 @@ const (
 
 // commitIdentity is what `git rebase` preserves of a commit, apart from its change.
 type commitIdentity struct {
-	// key is a hash of the author header and the message.
+	// key is a hash of the author header and the message, whose surrounding whitespace git may remove.
 	key        uint64
 	authorTime int64
-	isCopy     bool
+	// origins is empty unless the commit is a replayed copy.
+	origins []object.ID
 }
 
 func (w *Workspace) readIdentity(commit odb.Location) (commitIdentity, error) {
@@ -39,72 +40,107 @@ func (w *Workspace) readIdentity(commit odb.Location) (commitIdentity, error) {
 	defer w.store.GetAccount().Uncharge(int64(len(content)))
 	parsed, err := w.format.ParseCommit(content)
 	return commitIdentity{
-		key:        maphash.Bytes(commitSeed, parsed.Author) ^ maphash.Bytes(originSeed, parsed.Message),
-		authorTime: parsed.Author.GetTime(), isCopy: len(parseOrigins(w.format, content)) > 0,
+		key:        maphash.Bytes(commitSeed, parsed.Author) ^ maphash.Bytes(originSeed, bytes.TrimSpace(parsed.Message)),
+		authorTime: parsed.Author.GetTime(), origins: parseOrigins(w.format, content),
 	}, err
 }
 
 // CheckFastForward is checkReappliedCommits for the newest MaxReplayedCommits that source adds to tip.
-func (w *Workspace) CheckFastForward(tip, source odb.Location) error {
-	commits, err := w.listNewestCommits(&revwalk.Range{Include: []odb.Location{source}, Exclude: []odb.Location{tip}}, MaxReplayedCommits)
+// It also refuses a merge of the original of a replayed commit that restores its undone change.
+func (w *Workspace) CheckFastForward(filter *CopyFilter, tip, source odb.Location) error {
+	var commits []odb.Location
+	err := w.newWalker().WalkCommits(&revwalk.Range{Include: []odb.Location{source}, Exclude: []odb.Location{tip}}, func(commit odb.Location) (bool, error) {
+		commits = append(commits, commit)
+		return len(commits) < MaxReplayedCommits, nil
+	})
 	if err != nil {
 		return err
 	}
-	return w.checkReappliedCommits(commits, tip)
-}
-
-func (w *Workspace) listNewestCommits(commits *revwalk.Range, maxCount int) (newest []odb.Location, err error) {
-	err = w.newWalker().WalkCommits(commits, func(commit odb.Location) (bool, error) {
-		newest = append(newest, commit)
-		return len(newest) < maxCount, nil
+	return w.checkMatchingCopies(filter, commits, tip, tip, func(commit, landed odb.Location) error {
+		if err := w.checkDifferentChanges(commit, landed); err != nil {
+			return err
+		}
+		return w.checkMergedOriginal(commit, landed, tip, commits)
 	})
-	return newest, err
 }
 
 // checkReappliedCommits refuses a commit that has the author header, message and change of a replayed commit
 // from base downwards. `git pull --rebase` makes such a commit if the change was reverted. It is not
 // skipped, because a deliberate `git cherry-pick` makes the same one. See journal/reapplied-commit.md.
-func (w *Workspace) checkReappliedCommits(commits []odb.Location, base odb.Location) error {
+func (w *Workspace) checkReappliedCommits(filter *CopyFilter, commits []odb.Location, tip, base odb.Location) error {
+	return w.checkMatchingCopies(filter, commits, tip, base, w.checkDifferentChanges)
+}
+
+// checkMatchingCopies calls check with each of commits and the newest copies from base downwards that have its key.
+// It may omit the copies that tip does not reach.
+func (w *Workspace) checkMatchingCopies(filter *CopyFilter, commits []odb.Location, tip, base odb.Location, check func(commit, landed odb.Location) error) error {
 	if w.copiesPaths() || len(commits) == 0 {
 		return nil
 	}
-	keys, copies := make([]uint64, len(commits)), map[uint64][]odb.Location{}
-	searchedCount, minTime := minSearchedCommits, int64(math.MaxInt64)
-	for index, commit := range commits {
+	commitsByKey, minTime := map[uint64][]odb.Location{}, int64(math.MaxInt64)
+	for _, commit := range commits {
 		identity, err := w.readIdentity(commit)
 		if err != nil {
 			return err
 		}
-		commitTime := w.store.GetCommit(commit).Time
-		if commitTime != identity.authorTime {
-			searchedCount = maxSearchedCommits
-		}
-		keys[index], minTime = identity.key, min(minTime, identity.authorTime, commitTime)
+		commitsByKey[identity.key] = append(commitsByKey[identity.key], commit)
+		minTime = min(minTime, identity.authorTime, w.store.GetCommit(commit).Time)
 	}
-	ancestors, err := w.listNewestCommits(&revwalk.Range{Include: []odb.Location{base}}, searchedCount)
-	if err != nil {
+	minTime -= maxClockSkewSeconds
+	if err := filter.addCopies(w, tip, minTime); err != nil {
 		return err
 	}
-	for _, ancestor := range ancestors {
-		if w.store.GetCommit(ancestor).Time < minTime-maxClockSkewSeconds {
-			continue
-		}
-		identity, err := w.readIdentity(ancestor)
-		if err != nil {
-			return err
-		}
-		if identity.isCopy && len(copies[identity.key]) < maxComparedCopies {
-			copies[identity.key] = append(copies[identity.key], ancestor)
-		}
+	maps.DeleteFunc(commitsByKey, func(key uint64, _ []odb.Location) bool { return !filter.mayContain(key) })
+	if len(commitsByKey) == 0 {
+		return nil
 	}
-	for index, commit := range commits {
-		for _, landed := range copies[keys[index]] {
-			if err := w.checkDifferentChanges(commit, landed); err != nil {
-				return err
+	var checkErr error
+	copyCounts := map[uint64]int{}
+	err := w.visitCopies(&revwalk.Range{Include: []odb.Location{base}}, minTime, filter.minGeneration, func(landed odb.Location, key uint64) bool {
+		if commitsByKey[key] == nil {
+			return true
+		}
+		for _, commit := range commitsByKey[key] {
+			if checkErr = check(commit, landed); checkErr != nil {
+				return false
 			}
 		}
-	}
-	return nil
+		copyCounts[key]++
+		if copyCounts[key] == maxComparedCopies {
+			delete(commitsByKey, key)
+		}
+		return len(commitsByKey) > 0
+	})
+	return cmp.Or(checkErr, err)
+}
+
+// visitCopies visits the replayed commits of commits from the commit time minTime and from minGeneration on, newest first.
+// It ends if visit returns false, or after maxCommitsBetweenCopies other commits. It cannot end at
+// the first older commit, because a client may have given the child of a copy any time.
+func (w *Workspace) visitCopies(commits *revwalk.Range, minTime int64, minGeneration uint32, visit func(landed odb.Location, key uint64) bool) error {
+	remainingCount := maxCommitsBetweenCopies
+	return w.newWalker().WalkCommits(commits, func(commit odb.Location) (bool, error) {
+		if remainingCount == 0 || w.store.GetCommit(commit).Generation < minGeneration {
+			return false, nil
+		}
+		remainingCount--
+		if w.store.GetCommit(commit).Time < minTime {
+			return true, nil
+		}
+		identity, err := w.readIdentity(commit)
+		if err == nil && len(identity.origins) > 0 {
+			remainingCount = 0
+			if visit(commit, identity.key) {
+				remainingCount = maxCommitsBetweenCopies
+			}
+		}
+		return true, err
+	})
+}
+
+func isRefusal(err error) bool {
+	_, found := errors.AsType[*Refusal](err)
+	return found
 }
 
 // checkDifferentChanges refuses commit if it descends from landed and changes something, and
@@ -126,52 +162,65 @@ func (w *Workspace) checkDifferentChanges(commit, landed odb.Location) error {
 	defer trial.Release()
 	tree, err := trial.MergeTrees(w.getTreeID(parents[0]), w.getTreeID(landedParents[0]), w.getTreeID(commit))
 	isSameChange := tree == w.getTreeID(landed)
-	if _, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+	if isRefusal(err) {
 		// Git may merge what this package does not, such as a file with a merge attribute.
 		change, commitErr := w.hashChangedLines(parents[0], commit)
 		landedChange, landedErr := w.hashChangedLines(landedParents[0], landed)
 		isSameChange, err = change != 0 && change == landedChange, cmp.Or(commitErr, landedErr)
 	}
-	if _, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+	if isRefusal(err) {
 		return nil
 	}
 	if err != nil || !isSameChange {
 		return err
 	}
 	// If the parent still has the change of landed, commit makes it a second time.
-	tree, err = trial.MergeTrees(w.getTreeID(landedParents[0]), w.getTreeID(parents[0]), w.getTreeID(landed))
-	if _, isRefusal := errors.AsType[*Refusal](err); !isRefusal && (err != nil || tree == w.getTreeID(parents[0])) {
+	if isRetained, err := w.retainsChange(landedParents[0], landed, parents[0]); isRetained || err != nil {
 		return err
 	}
 	return newRefusal("commit %.12s reapplies %.12s, which has landed and was undone; drop it, or change its message to land it again",
 		w.store.GetID(commit), w.store.GetID(landed))
 }
 
-// hashChangedLines returns the sum of the hashes of the lines that commit adds to parent, minus that of the
-// lines that it removes. Paths and context do not count. A submodule or a large file is one line.
-func (w *Workspace) hashChangedLines(parent, commit odb.Location) (sum uint64, err error) {
-	reader := NewWorkspace(w.ctx, w.store)
-	defer reader.Release()
-	hashLines := func(node diff.Node) (sum uint64, err error) {
-		var content []byte
-		isRead := false
-		if node.Mode != object.ModeSubmodule {
-			content, isRead, err = reader.readSmallObject(node.ID)
-		}
-		if !isRead {
-			content = node.ID.Bytes()
-		}
-		for line := range bytes.Lines(content) {
-			sum += maphash.Bytes(commitSeed, line)
-		}
-		return sum, err
+// checkMergedOriginal refuses commit if landed is its copy, tip has lost that change, and every descendant of commit
+// among added has it. A merging `git pull` restores the change in this way, because the copy and its revert cancel each other.
+func (w *Workspace) checkMergedOriginal(commit, landed, tip odb.Location, added []odb.Location) error {
+	identity, err := w.readIdentity(landed)
+	if err != nil || !slices.Contains(identity.origins, w.store.GetID(commit)) {
+		return err
 	}
-	comparison := diff.TreeComparison{OpenTree: reader.openTree, Visit: func(change diff.Change) error {
-		removed, oldErr := hashLines(change.Old)
-		added, newErr := hashLines(change.New)
-		sum += added - removed
-		return cmp.Or(oldErr, newErr)
-	}}
-	err = comparison.CompareTrees("", w.getTreeID(parent), w.getTreeID(commit))
-	return sum, err
+	landedParents, err := w.newWalker().AppendParents(nil, landed)
+	if err != nil || len(landedParents) != 1 {
+		return err
+	}
+	if isRetained, err := w.retainsChange(landedParents[0], landed, tip); isRetained || err != nil {
+		return err
+	}
+	for _, later := range slices.Backward(added) {
+		if isDescendant, err := w.newWalker().HasAncestor(later, commit); err != nil {
+			return err
+		} else if !isDescendant {
+			continue
+		}
+		if isRetained, err := w.retainsChange(landedParents[0], landed, later); !isRetained || err != nil {
+			return err
+		}
+	}
+	return newRefusal("merged commit %.12s reapplies %.12s, which has landed and was undone; rebase and drop it, or change its message to land it again",
+		w.store.GetID(commit), w.store.GetID(landed))
+}
+
+// retainsChange reports whether later has the change from parent to commit. It is false if that cannot be shown.
+func (w *Workspace) retainsChange(parent, commit, later odb.Location) (bool, error) {
+	trial := NewWorkspace(w.ctx, w.store)
+	defer trial.Release()
+	tree, err := trial.MergeTrees(w.getTreeID(parent), w.getTreeID(later), w.getTreeID(commit))
+	isRetained := tree == w.getTreeID(later)
+	if isRefusal(err) {
+		isRetained, err = w.retainsChangedLines(parent, commit, later)
+	}
+	if isRefusal(err) {
+		return false, nil
+	}
+	return isRetained, err
 }

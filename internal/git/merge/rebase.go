@@ -26,7 +26,7 @@ const (
 // Rebase replays onto tip the commits up to source that have not landed there, as `git cherry-pick`
 // would, and returns the new tip. A commit whose changes tip already has becomes an empty commit, whose
 // originHeader is the only record that it has landed. history must be at tip.
-func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.Time) (object.ID, error) {
+func (w *Workspace) Rebase(history *History, filter *CopyFilter, tip, source odb.Location, now time.Time) (object.ID, error) {
 	commits, parent, err := w.listUnlandedCommits(history, tip, source)
 	if err != nil {
 		return object.ID{}, err
@@ -34,7 +34,7 @@ func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.
 	if len(commits) > 1 && w.copiesPaths() {
 		return object.ID{}, newRefusal("the parent of the commit is not on the branch")
 	}
-	if err := w.checkReappliedCommits(commits, parent); err != nil {
+	if err := w.checkReappliedCommits(filter, commits, tip, parent); err != nil {
 		return object.ID{}, err
 	}
 	newTip := createdCommit{id: w.store.GetID(tip), tree: w.getTreeID(tip)}

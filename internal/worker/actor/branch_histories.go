@@ -23,6 +23,7 @@ type branchHistory struct {
 // historyCache is what an actor keeps between two batches. The newest entry is first.
 type historyCache struct {
 	entries []branchHistory
+	copies  merge.CopyFilter
 	size    int64
 }
 
@@ -43,14 +44,24 @@ type branchHistories struct {
 	overlays map[string]*merge.History
 }
 
-// advanceHistory returns the history of tip, the current value of branch.
-func (h *branchHistories) advanceHistory(store *odb.Store, walker *revwalk.Walker, branch string, tip odb.Location) (*merge.History, error) {
+func (h *branchHistories) acquireCache() {
 	if h.cache == nil {
 		h.cache, h.overlays = h.actor.histories.Swap(nil), map[string]*merge.History{}
 	}
 	if h.cache == nil {
 		h.cache = new(historyCache)
 	}
+}
+
+// getCopyFilter returns the filter of all branches. The copies of a batch that never commits are only false positives.
+func (h *branchHistories) getCopyFilter() *merge.CopyFilter {
+	h.acquireCache()
+	return &h.cache.copies
+}
+
+// advanceHistory returns the history of tip, the current value of branch.
+func (h *branchHistories) advanceHistory(store *odb.Store, walker *revwalk.Walker, branch string, tip odb.Location) (*merge.History, error) {
+	h.acquireCache()
 	if h.overlays[branch] == nil {
 		committed := h.cache.useHistory(branch)
 		ref, _ := h.committedRefs.Find(branch)
@@ -86,5 +97,6 @@ func (h *branchHistories) release() {
 			kept.entries, kept.size = append(kept.entries, entry), size
 		}
 	}
+	kept.copies, kept.size = h.cache.copies, kept.size+h.cache.copies.GetSize()
 	h.actor.histories.Store(kept)
 }

@@ -149,7 +149,7 @@ func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, br
 	if distance := int(p.store.GetCommit(source).Generation) - int(p.store.GetCommit(tip).Generation); distance == 1 || distance > 1 && len(options.CopiedPaths) == 0 {
 		if isFastForward, err := walker.HasAncestor(source, tip); isFastForward || err != nil {
 			if err == nil && options.Strategy == model.StrategyRebase {
-				err = workspace.CheckFastForward(tip, source)
+				err = workspace.CheckFastForward(p.effectBuilder.histories.getCopyFilter(), tip, source)
 			}
 			return p.store.GetID(source), err
 		}
@@ -164,7 +164,7 @@ func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, br
 	if err != nil {
 		return object.ID{}, err
 	}
-	return workspace.Rebase(history, tip, source, time.UnixMilli(p.effectBuilder.effect.Time))
+	return workspace.Rebase(history, p.effectBuilder.histories.getCopyFilter(), tip, source, time.UnixMilli(p.effectBuilder.effect.Time))
 }
 
 // addLandedPack packs the commits of workspace and validates them like a pushed pack.

@@ -1,0 +1,64 @@
+package merge
+
+import (
+	"math"
+	"slices"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
+)
+
+const maxFilterTips = 16
+
+// CopyFilter is a Bloom filter of the commitIdentity keys of a repository's replayed commits, which saves most landings
+// a read of the history. It stays valid after an error, and is not safe for concurrent use. The zero value is empty.
+type CopyFilter struct {
+	// words is sparse. It has the key of every copy that visitCopies finds from one of tips with minTime.
+	words   map[uint16]uint64
+	tips    []object.ID
+	minTime int64
+	// minGeneration is the lowest generation of a copy in words.
+	minGeneration uint32
+}
+
+// GetSize returns the approximate memory of f in bytes.
+func (f *CopyFilter) GetSize() int64 { return int64(len(f.words)+len(f.tips)) * historyKeyBytes }
+
+func locateFilterBits(key uint64) (wordIndex uint16, mask uint64) {
+	return uint16(key >> 48), 1<<(key&63) | 1<<(key>>6&63) | 1<<(key>>12&63) | 1<<(key>>18&63)
+}
+
+func (f *CopyFilter) mayContain(key uint64) bool {
+	wordIndex, mask := locateFilterBits(key)
+	return f.words[wordIndex]&mask == mask
+}
+
+// addCopies makes f cover the copies that tip reaches, from the commit time minTime on.
+func (f *CopyFilter) addCopies(w *Workspace, tip odb.Location, minTime int64) error {
+	if f.words == nil {
+		f.words, f.minTime, f.minGeneration = map[uint16]uint64{}, minTime, math.MaxUint32
+	} else if minTime < f.minTime {
+		f.tips, f.minTime = nil, minTime-maxClockSkewSeconds // The margin covers the next, slightly older commits.
+	}
+	added := revwalk.Range{Include: []odb.Location{tip}}
+	for _, id := range f.tips {
+		// The exclusion of a higher generation would walk down from there in every call.
+		if covered, found := w.store.Find(id); found && w.store.GetCommit(covered).Generation <= w.store.GetCommit(tip).Generation {
+			added.Exclude = append(added.Exclude, covered)
+		}
+	}
+	if slices.Contains(added.Exclude, tip) {
+		return nil
+	}
+	err := w.visitCopies(&added, f.minTime, 0, func(landed odb.Location, key uint64) bool {
+		wordIndex, mask := locateFilterBits(key)
+		f.words[wordIndex] |= mask
+		f.minGeneration = min(f.minGeneration, w.store.GetCommit(landed).Generation)
+		return true
+	})
+	if err == nil {
+		f.tips = append(f.tips[max(0, len(f.tips)+1-maxFilterTips):], w.store.GetID(tip))
+	}
+	return err
+}
