@@ -72,6 +72,8 @@ type ExportResponse struct {
 	Totals     layer.Totals
 	// Each of RefParts is an encoded layer.Contents with consecutive refs, and each of Packs an encoded layer.Pack.
 	RefParts, Packs []Part
+	// HasLostPack is set if an extent of Packs is marked as lost.
+	HasLostPack bool `msg:",omitempty"`
 }
 
 // Part is a piece of a layer that its other versions are likely to have too.
@@ -155,6 +157,9 @@ type FinishCall struct {
 	Repository *model.Repository
 	// AllowsBrokenRefs publishes Repository although a ref names a missing object, which is otherwise Invalid.
 	AllowsBrokenRefs bool `msg:",omitempty"`
+	// PinsVersionZero is set for a fork that inherits no layer of its parent, but may have objects that the parent
+	// has collected. Version 0 of the restored parent represents those in model.RepoState.Collected.
+	PinsVersionZero bool `msg:",omitempty"`
 }
 
 // ReleaseCall unpins the versions of the imports that a BeginCall with these fields has started.

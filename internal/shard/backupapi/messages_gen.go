@@ -405,45 +405,63 @@ func (z *ExportCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Repository"
-	o = append(o, 0x85, 0xaa, 0x52, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x6f, 0x72, 0x79)
-	o, err = z.Repository.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Repository")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.HasLostPack == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Snapshot"
-	o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-	o, err = z.Snapshot.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Snapshot")
-		return
-	}
-	// string "Totals"
-	o = append(o, 0xa6, 0x54, 0x6f, 0x74, 0x61, 0x6c, 0x73)
-	o, err = z.Totals.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Totals")
-		return
-	}
-	// string "RefParts"
-	o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x50, 0x61, 0x72, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.RefParts)))
-	for za0001 := range z.RefParts {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.RefParts[za0001].Hash)[:])
-		o = msgp.AppendBytes(o, z.RefParts[za0001].Data)
-	}
-	// string "Packs"
-	o = append(o, 0xa5, 0x50, 0x61, 0x63, 0x6b, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Packs)))
-	for za0003 := range z.Packs {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Packs[za0003].Hash)[:])
-		o = msgp.AppendBytes(o, z.Packs[za0003].Data)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Repository"
+		o = append(o, 0xaa, 0x52, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x6f, 0x72, 0x79)
+		o, err = z.Repository.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repository")
+			return
+		}
+		// string "Snapshot"
+		o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+		o, err = z.Snapshot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshot")
+			return
+		}
+		// string "Totals"
+		o = append(o, 0xa6, 0x54, 0x6f, 0x74, 0x61, 0x6c, 0x73)
+		o, err = z.Totals.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Totals")
+			return
+		}
+		// string "RefParts"
+		o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x50, 0x61, 0x72, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.RefParts)))
+		for za0001 := range z.RefParts {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendBytes(o, (z.RefParts[za0001].Hash)[:])
+			o = msgp.AppendBytes(o, z.RefParts[za0001].Data)
+		}
+		// string "Packs"
+		o = append(o, 0xa5, 0x50, 0x61, 0x63, 0x6b, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Packs)))
+		for za0003 := range z.Packs {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendBytes(o, (z.Packs[za0003].Hash)[:])
+			o = msgp.AppendBytes(o, z.Packs[za0003].Data)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "HasLostPack"
+			o = append(o, 0xab, 0x48, 0x61, 0x73, 0x4c, 0x6f, 0x73, 0x74, 0x50, 0x61, 0x63, 0x6b)
+			o = msgp.AppendBool(o, z.HasLostPack)
+		}
 	}
 	return
 }
@@ -552,6 +570,12 @@ func (z *ExportResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "HasLostPack":
+			z.HasLostPack, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasLostPack")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -574,6 +598,7 @@ func (z *ExportResponse) Msgsize() (s int) {
 	for za0003 := range z.Packs {
 		s += 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Packs[za0003].Data)
 	}
+	s += 12 + msgp.BoolSize
 	return
 }
 
@@ -581,12 +606,16 @@ func (z *ExportResponse) Msgsize() (s int) {
 func (z *FinishCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.AllowsBrokenRefs == false {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.PinsVersionZero == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -615,6 +644,11 @@ func (z *FinishCall) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "AllowsBrokenRefs"
 			o = append(o, 0xb0, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x42, 0x72, 0x6f, 0x6b, 0x65, 0x6e, 0x52, 0x65, 0x66, 0x73)
 			o = msgp.AppendBool(o, z.AllowsBrokenRefs)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "PinsVersionZero"
+			o = append(o, 0xaf, 0x50, 0x69, 0x6e, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x5a, 0x65, 0x72, 0x6f)
+			o = msgp.AppendBool(o, z.PinsVersionZero)
 		}
 	}
 	return
@@ -667,6 +701,12 @@ func (z *FinishCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AllowsBrokenRefs")
 				return
 			}
+		case "PinsVersionZero":
+			z.PinsVersionZero, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PinsVersionZero")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -687,7 +727,7 @@ func (z *FinishCall) Msgsize() (s int) {
 	} else {
 		s += z.Repository.Msgsize()
 	}
-	s += 17 + msgp.BoolSize
+	s += 17 + msgp.BoolSize + 16 + msgp.BoolSize
 	return
 }
 

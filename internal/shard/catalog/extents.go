@@ -38,6 +38,16 @@ func (c *Catalog) publishExtents(repository *model.Repository, change *model.Cha
 	}
 }
 
+// HasLostExtent reports whether version has an extent with IsLost.
+func (c *Catalog) HasLostExtent(version model.Snapshot) bool {
+	for _, row := range scanRows[extentRow](&c.overlay, makeRepoKey(extentTable, version.Repo), "") {
+		if row.IsLost && row.AddedSeq <= version.Seq && (row.RetiredSeq == 0 || version.Seq < row.RetiredSeq) {
+			return true
+		}
+	}
+	return false
+}
+
 // ListExtents returns, in key order, up to limit extents that sort after the given one.
 func (c *Catalog) ListExtents(after ExtentKey, limit int) (extents []PublishedExtent) {
 	for suffix, row := range scanRows[extentRow](&c.overlay, extentTable, makeExtentKey(after.Repo, after.Extent)[len(extentTable):]+"\x00") {

@@ -46,7 +46,7 @@ func (l leader) exportForBackup(ctx context.Context, call *backupapi.ExportCall)
 		} else if !c.RetainsVersion(call.Snapshot.Repo, call.Snapshot.Seq) {
 			return status.Errorf(status.NotFound, "version %d of repository %s no longer exists", call.Snapshot.Seq, call.Snapshot.Repo)
 		}
-		response.Repository = *c.GetRepository(response.Snapshot.Repo)
+		response.Repository, response.HasLostPack = *c.GetRepository(response.Snapshot.Repo), c.HasLostExtent(response.Snapshot)
 		return nil
 	})
 	if err != nil || response.Snapshot.Seq == 0 {
@@ -116,7 +116,7 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 		return nil, err
 	}
 	if call.Repository != nil {
-		if err := l.pinImportedLineage(ctx, call.Import.Repo, call.Repository); err != nil {
+		if err := l.pinImportedLineage(ctx, call); err != nil {
 			return nil, err
 		}
 		if err := l.verifyImportedRefs(ctx, imported, call.Repository); err != nil && (!call.AllowsBrokenRefs || status.GetCode(err) != status.Invalid) {
@@ -127,9 +127,10 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 	return nil, err
 }
 
-// pinImportedLineage gives the import id a direct pin on each layer of fork, because imported ancestors pin nothing.
+// pinImportedLineage gives call.Import a direct pin on each layer of call.Repository, because imported ancestors pin nothing.
 // A fork whose parent is not in the cluster gets a ParentID without a record, as if that had been collected.
-func (l leader) pinImportedLineage(ctx context.Context, id model.RepoID, fork *model.Repository) error {
+func (l leader) pinImportedLineage(ctx context.Context, call *backupapi.FinishCall) error {
+	id, fork := call.Import.Repo, call.Repository
 	var claims []catalog.PinClaim
 	for _, snapshot := range fork.State.Lineage.ListSnapshots() {
 		claims = append(claims, catalog.PinClaim{Key: catalog.PinKey{Parent: snapshot.Repo, Fork: id}, Seq: snapshot.Seq, IsDirect: true})
@@ -144,21 +145,26 @@ func (l leader) pinImportedLineage(ctx context.Context, id model.RepoID, fork *m
 			fork.ParentID = model.NewRepoID(l.shard.id)
 		}
 	case !slices.ContainsFunc(claims, func(claim catalog.PinClaim) bool { return claim.Key.Parent == fork.ParentID }):
-		err = l.pinCurrentVersion(ctx, catalog.PinKey{Parent: fork.ParentID, Fork: id})
+		err = l.pinCurrentVersion(ctx, catalog.PinKey{Parent: fork.ParentID, Fork: id}, call.PinsVersionZero)
 	}
 	return err
 }
 
 // pinCurrentVersion pins the parent of a restored fork that reads copies of its layers. A collection
 // of the parent then counts the fork if it removes an object that the parent has now.
-func (l leader) pinCurrentVersion(ctx context.Context, key catalog.PinKey) error {
-	_, err := router.Call(ctx, l.service.router, pinMethod, &pinCall{Key: key})
-	if code := status.GetCode(err); code != status.NotFound && code != status.Conflict {
-		return err
+func (l leader) pinCurrentVersion(ctx context.Context, key catalog.PinKey, pinsVersionZero bool) error {
+	var claims []catalog.PinClaim
+	if pinsVersionZero { // Only the first pin of a fork can be at Seq 0.
+		claims = append(claims, catalog.PinClaim{Key: key, IsDirect: true})
+	} else {
+		_, err := router.Call(ctx, l.service.router, pinMethod, &pinCall{Key: key})
+		if code := status.GetCode(err); code != status.NotFound && code != status.Conflict {
+			return err
+		}
 	}
 	parent, err := router.Call(ctx, l.service.router, describeAncestorMethod, &pinCall{Key: key})
 	if err == nil {
-		_, err = l.sendClaims(ctx, []catalog.PinClaim{{Key: key, Seq: parent.Seq, IsDirect: true}})
+		_, err = l.sendClaims(ctx, append(claims, catalog.PinClaim{Key: key, Seq: parent.Seq, IsDirect: true}))
 	}
 	return err
 }

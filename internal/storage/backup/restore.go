@@ -104,7 +104,7 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 		cluster: cluster, store: store, records: newRecordCache(store), options: options, report: RestoreReport{ID: id}, loggedAt: time.Now(),
 		plan: restorePlan{
 			records: scratch.getTable("r"), names: scratch.getTable("n"), sharedLayers: scratch.getTable("s"),
-			ancestors: scratch.getTable("a"), layers: scratch.getTable("l"),
+			ancestors: scratch.getTable("a"), layers: scratch.getTable("l"), collectedVersions: scratch.getTable("c"), layerlessParents: scratch.getTable("p"),
 		},
 		outcomes: scratch.getTable("o"), versions: scratch.getTable("v"), damagedVersions: scratch.getTable("d"), exportErrors: scratch.getTable("e"),
 		loggedBytes: semaphore.NewWeighted(maxLoggedBytes), fileSlots: semaphore.NewWeighted(maxConcurrentFiles),
@@ -196,8 +196,11 @@ func (r *restoration) mayInherit(ctx context.Context, fork *model.Repository, an
 func (r *restoration) getExportError(ctx context.Context, version model.Snapshot) (string, error) {
 	message, err := r.exportErrors.getValue(makeLayerKey(version))
 	if message == nil && err == nil {
-		if _, err := callWithRetries(ctx, r.cluster, backupapi.ExportOperation, &backupapi.ExportCall{Snapshot: version}); err != nil {
+		call := &backupapi.ExportCall{Snapshot: version}
+		if exported, err := decodeValue[backupapi.ExportResponse](callWithRetries(ctx, r.cluster, backupapi.ExportOperation, call)); err != nil {
 			message = []byte(err.Error())
+		} else if exported.HasLostPack {
+			message = fmt.Appendf(nil, "version %d of repository %s has lost a pack", version.Seq, exported.Repository.Name)
 		}
 		err = cmp.Or(context.Cause(ctx), r.exportErrors.putValue(makeLayerKey(version), message))
 	}
@@ -266,7 +269,7 @@ func (r *restoration) importRepository(ctx context.Context, call *backupapi.Begi
 		published = nil
 	}
 	if begun.Import != nil {
-		if versions, err = r.importLayers(ctx, *begun.Import, call.SharedVersions, published); err != nil {
+		if versions, err = r.importLayers(ctx, *begun.Import, call.SharedVersions, source, published); err != nil {
 			return id, err
 		}
 		id = begun.Import.Repo
@@ -319,7 +322,8 @@ func (r *restoration) translateRecord(ctx context.Context, record model.Reposito
 }
 
 // importLayers sends the shared versions and then, unless published is nil, the current one, and finishes the import.
-func (r *restoration) importLayers(ctx context.Context, id model.ImportID, shared []model.Snapshot, published *model.Repository) (versions []model.VersionMapping, err error) {
+// published is the result of translateRecord for record.
+func (r *restoration) importLayers(ctx context.Context, id model.ImportID, shared []model.Snapshot, record, published *model.Repository) (versions []model.VersionMapping, err error) {
 	importer := &layerImporter{restoration: r, id: id, current: model.Snapshot{Repo: id.Repo}}
 	for _, source := range shared {
 		if err := importer.importVersion(ctx, source, true); err != nil {
@@ -327,7 +331,7 @@ func (r *restoration) importLayers(ctx context.Context, id model.ImportID, share
 		}
 		versions = append(versions, model.VersionMapping{Source: source, Restored: importer.current})
 	}
-	isExpired := false
+	call, isExpired := &backupapi.FinishCall{Import: id, Repository: published}, false
 	if published != nil {
 		if source := published.Origin.Source; source.Seq > 0 && !slices.Contains(shared[max(len(shared)-1, 0):], source) {
 			if err := importer.importVersion(ctx, source, false); err != nil {
@@ -335,13 +339,17 @@ func (r *restoration) importLayers(ctx context.Context, id model.ImportID, share
 			}
 		}
 		published.Origin.Restored = importer.current
-		published.State.Collected = translateRange(published.State.Collected, versions, importer.current.Seq)
+		if published.State.Collected, err = r.translateCollected(&record.State, versions, importer.current.Seq); err != nil {
+			return nil, err
+		}
+		if call.PinsVersionZero, err = r.plan.mayRetainCollectedObjects(record); err != nil {
+			return nil, err
+		}
 		isExpired = published.ExpiresAt != 0 && published.ExpiresAt <= time.Now().UnixMilli()
 	}
 	if isExpired {
 		published.ExpiresAt = time.Now().Add(expiredLifetime).UnixMilli()
 	}
-	call := &backupapi.FinishCall{Import: id, Repository: published}
 	_, checkErr := callWithRetries(ctx, r.cluster, backupapi.FinishOperation, call)
 	// The ref may have been broken before the backup, and the other refs may exist nowhere else.
 	if err = checkErr; client.GetCode(err) == client.CodeInvalid {
@@ -364,6 +372,16 @@ func (r *restoration) importLayers(ctx context.Context, id model.ImportID, share
 		})
 	}
 	return versions, err
+}
+
+// translateCollected is translateRange, with version 0 for the forks that have backupapi.FinishCall.PinsVersionZero.
+func (r *restoration) translateCollected(source *model.RepoState, versions []model.VersionMapping, currentSeq uint64) (model.CollectedVersions, error) {
+	translated := translateRange(source.Collected, versions, currentSeq)
+	entry, err := r.plan.layerlessParents.getValue(string(source.ID[:]))
+	if entry != nil && !source.Collected.IsZero() {
+		translated.Start, translated.End = 0, max(translated.End, 1)
+	}
+	return translated, err
 }
 
 // translateRange returns the range before currentSeq with the restored versions whose source is in

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"gitfleet/api"
@@ -23,6 +24,10 @@ type restorePlan struct {
 	ancestors scratchTable
 	// layers has the layerEntry of each layer that the other tables lead to.
 	layers scratchTable
+	// collectedVersions has the model.CollectedVersions of each selected repository that has some.
+	collectedVersions scratchTable
+	// layerlessParents has a key for the parent of each selected fork that inherits no layer of it.
+	layerlessParents scratchTable
 }
 
 func (o *RestoreOptions) selectsOneRepository() bool { return strings.Contains(o.Selection, "/") }
@@ -108,10 +113,34 @@ func (p *restorePlan) addRepository(source *model.Repository, name string, isFre
 			err = cmp.Or(err, p.sharedLayers.putValue(key, nil))
 		}
 	}
+	if !source.State.Collected.IsZero() {
+		err = cmp.Or(err, p.collectedVersions.putValue(id, encodeValue(&source.State.Collected)))
+	}
+	if lacksParentLayer(source) {
+		err = cmp.Or(err, p.layerlessParents.putValue(string(source.ParentID[:]), nil))
+	}
 	if isFree {
 		err = cmp.Or(err, p.records.putValue(id, encodeValue(source)), p.layers.putValue(makeLayerKey(source.State.GetSnapshot()), nil))
 	}
 	return err
+}
+
+// lacksParentLayer reports whether fork has copied the layer of its parent, or preceded the parent's first write.
+// A backup does not record which version such a fork pinned.
+func lacksParentLayer(fork *model.Repository) bool {
+	isOfParent := func(layer model.Snapshot) bool { return layer.Repo == fork.ParentID }
+	return !fork.ParentID.IsZero() && !slices.ContainsFunc(fork.State.Lineage.ListSnapshots(), isOfParent)
+}
+
+// mayRetainCollectedObjects returns backupapi.FinishCall.PinsVersionZero for the backed-up record fork.
+func (p *restorePlan) mayRetainCollectedObjects(fork *model.Repository) (bool, error) {
+	if !lacksParentLayer(fork) {
+		return false, nil
+	}
+	collected, err := decodeValue[model.CollectedVersions](p.collectedVersions.getValue(string(fork.ParentID[:])))
+	// Before cluster version 3, effects set neither CopiedBytes nor ForkPoint.
+	mayHaveCopies := fork.CopiedBytes > 0 || fork.State.Seq > 0 && fork.State.ForkPoint == nil
+	return collected != nil && (mayHaveCopies || collected.Contains(0)), err
 }
 
 // loadLayerEntries gives the keys of p.layers their values. It reads only the pages that have one of them.

@@ -1,0 +1,62 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/storage/backup"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/test/testcluster"
+)
+
+func TestRestore_countsAFlattenedForkThatRetainsPrunedObjects(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 2), testcluster.NewWorkTree(t)
+	getName := func(namespace string, depth int) string { return fmt.Sprint(namespace, "/level-", depth) }
+	const prunedDepth = actorapi.MaxAncestors
+	var commits []string
+	f.Nodes[0].CreateRepository(getName("team", 0))
+	for depth := range prunedDepth + 2 {
+		commits = append(commits, f.pushFile(tree, getName("team", depth), inlineBytes))
+		f.forkRepository(getName("team", depth), api.ForkRequest{Name: getName("team", depth+1)})
+	}
+	tree.RunGit("push", "--force", f.getRemote(getName("team", prunedDepth)), commits[prunedDepth-1]+":main")
+	require.Equal(t, 2, f.pruneNow(getName("team", prunedDepth)).RetainingForks)
+
+	// The second backup is one of restored repositories.
+	for _, options := range []backup.RestoreOptions{{Selection: "team", NewName: "first"}, {Selection: "first", NewName: "second"}} {
+		f.createBackup(f.admin)
+		require.Empty(t, f.restoreBackup(f.admin, options).Failures)
+		pruned := getName(options.NewName, prunedDepth)
+		expectedNames := []string{getName(options.NewName, prunedDepth+1), getName(options.NewName, prunedDepth+2)}
+		require.True(t, f.isCommitReadable(expectedNames[0], commits[prunedDepth]))
+		f.forkRepository(pruned, api.ForkRequest{Name: pruned + "-" + options.NewName})
+		require.Equal(t, expectedNames, f.pruneNow(pruned).RetainingForkNames)
+	}
+}
+
+func TestRestore_countsARetainingForkThatPrecededTheFirstWriteOfItsParent(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 2), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit, secretCommit := f.pushFile(tree, "team/base", inlineBytes), f.pushFile(tree, "team/base", inlineBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/batch"})
+	f.forkRepository("team/batch", api.ForkRequest{Name: "team/task"})
+	tree.RunGit("push", "--force", f.getRemote("team/batch"), firstCommit+":main")
+	require.Equal(t, 1, f.pruneNow("team/batch").RetainingForks)
+	f.createBackup(f.admin)
+	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"}).Failures)
+	require.True(t, f.isCommitReadable("copy/task", secretCommit))
+	require.Equal(t, []string{"copy/task"}, f.pruneNow("copy/batch").RetainingForkNames)
+
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), "copy/task"))
+	testcluster.WaitUntil(t, func() error {
+		if count := f.pruneNow("copy/batch").RetainingForks; count > 0 {
+			return fmt.Errorf("retaining_forks is %d after the purge of the only fork", count)
+		}
+		return nil
+	})
+}
