@@ -76,7 +76,15 @@ func writeFlattenedChain(d *dataSet, namespace string) *repository {
 		d.pushCommit(chain[level], chainPushBytes)
 		chain = append(chain, d.forkRepository(chain[level], api.ForkRequest{Name: fmt.Sprint(namespace, "/chain-", level+1)}))
 	}
-	return chain[forkCount-1]
+	flattened := chain[forkCount-1]
+	testcluster.WaitUntil(d.t, func() error {
+		var current api.Repository
+		if d.node.Call(http.MethodGet, "/v1/repos/"+flattened.Name, nil, &current); current.SizeBytes < 2*chainPushBytes {
+			return fmt.Errorf("%s stores %d bytes, expected a copy of its ancestors", flattened.Name, current.SizeBytes)
+		}
+		return nil
+	})
+	return flattened
 }
 
 // writeFirstRewind uses a repository whose earlier rewinds preceded cluster version 3.
