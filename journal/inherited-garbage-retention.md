@@ -27,5 +27,8 @@ A fork also removed an old commit that a recent ancestor had named and dropped a
 keeps those. Without an answer no layer counts as expired. That costs one call for each such layer, and needs cluster version 4. The tests are
 `TestHost_Compact_keepsWhatARecentAncestorNamedAgain` and `TestSetInheritedRetention_listsWhatAPurgedRecentAncestorDropped`.
 
+A model-written upgrade test found that before the rise the owner skipped those calls but still expired the layers, and so removed such a commit. Until the rise, no layer now
+expires if a recent one follows it. A purged ancestor can therefore stay until `gitfleet repo gc` runs on its fork at version 4. The test is `TestUpgrade_forkKeepsTheCommitThatItsPurgedParentNamedAgain`.
+
 Open: an ancestor that a flattening or a collection has removed from the lineage is not asked, and a purged one knows only its retained events. The copying effect would have to store
 those targets with their times. Protecting all older layers instead would never free a chain. The test is `TestHost_Compact_knownIssueForgetsWhatAFlattenedAncestorNamedAgain`.

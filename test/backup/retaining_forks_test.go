@@ -1,13 +1,20 @@
 package backup
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/backupapi"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/backup"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/test/testcluster"
 )
@@ -59,4 +66,50 @@ func TestRestore_countsARetainingForkThatPrecededTheFirstWriteOfItsParent(t *tes
 		}
 		return nil
 	})
+}
+
+// The backup has the parent from before the prune, and one fork from after it.
+func TestRestore_countsTheRetainingForkOfABackupThatOverlappedAPrune(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit, secretCommit := f.pushFile(tree, "team/base", inlineBytes), f.pushFile(tree, "team/base", inlineBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/early"})
+	pruneSecret := func(name string) []string {
+		tree.RunGit("push", "--force", f.getRemote(name), firstCommit+":main")
+		return f.pruneNow(name).RetainingForkNames
+	}
+	cluster := &staleRecordCluster{Cluster: f.admin}
+	f.createBackup(cluster)
+	pruneSecret("team/base")
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/late"})
+	f.createBackup(cluster)
+
+	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"}).Failures)
+	require.True(t, f.isCommitReadable("copy/base", secretCommit))
+	names := pruneSecret("copy/base")
+	require.True(t, f.isCommitReadable("copy/early", secretCommit))
+	knownbug.ExpectFailure(t, "retaining_forks omits a fork after the restore of a backup that overlapped a prune", func(t require.TestingT) {
+		require.Contains(t, names, "copy/early")
+	})
+}
+
+// staleRecordCluster repeats the first record of its first listing, as if that were on an earlier page.
+type staleRecordCluster struct {
+	backup.Cluster
+	firstRecord *model.Repository
+}
+
+func (c *staleRecordCluster) CallBackupOperation(ctx context.Context, operation string, message []byte, openFiles func() io.Reader) ([]byte, error) {
+	response, err := c.Cluster.CallBackupOperation(ctx, operation, message, openFiles)
+	if err != nil || operation != backupapi.ListOperation {
+		return response, err
+	}
+	var records shardapi.Repositories
+	if _, err := records.UnmarshalMsg(response); err != nil {
+		return nil, err
+	}
+	c.firstRecord = cmp.Or(c.firstRecord, records[0])
+	records[0] = c.firstRecord
+	return records.MarshalMsg(nil)
 }

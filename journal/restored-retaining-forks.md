@@ -1,0 +1,18 @@
+# A restore hid the forks that retain pruned objects
+
+An independent model-run test of backups found three cases in which `retaining_forks` was 0 after a restore, while a fork served the secret. Release 5c1499f has them too.
+
+## Forks without a layer of their parent
+
+- **Symptom:** The fork had been flattened, or had preceded its parent's first write.
+- **Cause:** A backup does not record which version such a fork pinned. The restore gave it the parent's current version, which follows every collection.
+- **Fix:** Version 0 of the restored parent represents its collected versions, and such a fork pins that too.
+- **Tests:** `TestRestore_countsAFlattenedForkThatRetainsPrunedObjects` and `TestRestore_countsARetainingForkThatPrecededTheFirstWriteOfItsParent`.
+- **Cost:** Such a parent can count too many forks: those that flattened it after its collections, and those that are older than its collected versions.
+
+## A backup that overlapped a prune
+
+- **Symptom:** The backup had the parent from before the prune, and a fork from after it. A second prune of the restored parent counted no fork.
+- **Cause:** The restored versions have the secret, lack it, and have it again. `findFirstSeqWithGarbage` is a binary search, which assumes that an object stays once it was added.
+- **Open:** The search has to visit each pinned version up to `Origin.Restored.Seq`. Marking those versions as collected in the restore would report retaining forks without any prune.
+- **Test:** `TestRestore_countsTheRetainingForkOfABackupThatOverlappedAPrune`.
