@@ -62,6 +62,10 @@ func (r *Replica) LearnEpochCommit(committed Position) {
 		model.GetRecoveryEpoch(committed.Term) <= model.GetRecoveryEpoch(r.node.buildReport(r.shard).term) {
 		return
 	}
+	// The disk of such a voter is stale, and committed.Voters may lack the nodes whose reports it needs.
+	if slices.Contains(committed.Voters, r.node.config.Self) {
+		return
+	}
 	r.restartRecovery()
 	r.storeLaterEpochCommit(report{committed: entryID{committed.Index, committed.Term}, voters: committed.Voters})
 	r.renewRequest()

@@ -351,3 +351,31 @@ func TestLearnEpochCommit_stopsADroppedMajorityThatReachesNoSurvivor(t *testing.
 	}
 	g.requireRecoveredHistory(survivor, first, second)
 }
+
+func TestLearnEpochCommit_admitsNoStaleDiskOfTheSurvivor(t *testing.T) {
+	g, stale, first, second := startThreeVoters(t)
+	g.blockLinks(stale, first, second)
+	g.restartNodes(stale)
+	stale.LearnEpochCommit(Position{Index: 9, Term: model.RecoveryEpoch(1).GetFirstTerm(), Voters: []model.NodeID{stale.id}})
+	g.runTicks(longTicks, stale)
+	require.True(t, stale.isAwaitingReports())
+}
+
+// The placement service refuses a forced recovery if every replica answers and one is a voter in the recorded epoch.
+func TestLearnEpochCommit_leavesNoVoterIfTheSurvivorHasLostThatHistory(t *testing.T) {
+	for survivorIndex := range 2 {
+		g, leader, _, _ := startThreeVoters(t)
+		leader.proposeValue("kept").requireSuccess()
+		for _, n := range g.nodes {
+			n.LearnEpochCommit(Position{Index: 9, Term: model.RecoveryEpoch(1).GetFirstTerm(), Voters: []model.NodeID{g.nodes[survivorIndex].id}})
+		}
+		g.runTicks(2 * longTicks)
+		for _, n := range g.nodes {
+			require.False(t, n.GetStatus().IsVoter && model.GetRecoveryEpoch(n.log.term) > 0, "node %d", n.id)
+			n.ForceRecover()
+		}
+		g.runTicks(2 * longTicks)
+		require.NotZero(t, max(g.nodes[0].getServingTerm(), g.nodes[1].getServingTerm(), g.nodes[2].getServingTerm()))
+		require.Equal(t, []string{"kept"}, g.nodes[2].values)
+	}
+}
