@@ -6,9 +6,8 @@ Independent model-run tests of commits fffb84b to a01d1dc reported these. None h
 | --- | --- |
 | A node exited without a message around a pause of 1 s. [One possible cause](lost-fatal-message.md) of the silence is fixed | Once |
 | A prune across a failover reported `removed_objects` 0 | Under random faults |
-| The copy of a forwarded landing was reported as rejected after a restart of all nodes | Under random faults |
 | Restarted or lagging replicas log a damaged or missing database without a disk fault | By three tests, without an effect on clients |
-| Behind a proxy, a refused push becomes 504, so an import is not retried under overload | Only by reading |
+| Behind a proxy, a refused push becomes 504, so an import is not retried under overload | Only by reading. The 504 is [deliberate](resent-pushes.md#http-proxies): a refusing gateway cannot ask the owner for an earlier copy |
 
 The upgrade test still has no scenario for the mark of a deferred append or for method 163, and does not assert the effect of method 43.
 Unit tests cover the version condition of the first and the effect of the last.

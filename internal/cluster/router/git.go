@@ -18,6 +18,8 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, pushClie
 	call := shardapi.AdvertiseCall{Target: target, ProtocolVersion: protocolVersion}
 	if pushClient != nil {
 		call.ForPush, call.Client = true, *pushClient
+		// The owner records an advertisement for each call, and a proxy's copy of a push could consume a second one.
+		call.NeedsRunData = pushClient.IsForwarded
 	}
 	response, err := advertiseWithRuns(call, func(call shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
 		return r.callAdvertise(ctx, call)
@@ -35,6 +37,9 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, pushClie
 func (r *Router) callAdvertise(ctx context.Context, call shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
 	if call.ProtocolVersion != 0 {
 		return Call(ctx, r, shardapi.Advertise, &call) // The owner confirms its term only to refuse.
+	}
+	if call.Client.IsForwarded {
+		return Call(ctx, r, shardapi.Advertise, &call) // A late term report would repeat the call.
 	}
 	return readWithTermReport(ctx, r, &call.Target, func(termReport model.TermReport) (*shardapi.AdvertiseResponse, error) {
 		call.TermReport = termReport

@@ -29,7 +29,7 @@ func advertiseWithRuns(call shardapi.AdvertiseCall, send func(shardapi.Advertise
 	if err != nil || !response.Advertisement.Refs.Omitted {
 		return response, err
 	}
-	known := map[model.RefRunHash]string{}
+	known, lacksRun := map[model.RefRunHash]string{}, false
 	for _, run := range response.Advertisement.Refs.Runs {
 		if run.Data != "" {
 			continue
@@ -38,11 +38,11 @@ func advertiseWithRuns(call shardapi.AdvertiseCall, send func(shardapi.Advertise
 		if isCached {
 			known[run.Hash] = data
 		} else {
-			call.NeedsRunData = true
+			lacksRun = true
 		}
 	}
-	if call.NeedsRunData {
-		call.KnownRuns = slices.Collect(maps.Keys(known))
+	if lacksRun {
+		call.NeedsRunData, call.KnownRuns = true, slices.Collect(maps.Keys(known))
 		if response, err = send(call); err != nil {
 			return nil, err
 		}
