@@ -3916,7 +3916,7 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.ForkBranch == "" {
+	if z.ForkBranches == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
@@ -4007,7 +4007,10 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "FB"
 			o = append(o, 0xa2, 0x46, 0x42)
-			o = msgp.AppendString(o, z.ForkBranch)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForkBranches)))
+			for za0003 := range z.ForkBranches {
+				o = msgp.AppendString(o, z.ForkBranches[za0003])
+			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "R"
@@ -4159,10 +4162,23 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "FB":
-			z.ForkBranch, bts, err = msgp.ReadStringBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ForkBranch")
+				err = msgp.WrapError(err, "ForkBranches")
 				return
+			}
+			if cap(z.ForkBranches) >= int(zb0005) {
+				z.ForkBranches = (z.ForkBranches)[:zb0005]
+			} else {
+				z.ForkBranches = make([]string, zb0005)
+			}
+			for za0003 := range z.ForkBranches {
+				z.ForkBranches[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForkBranches", za0003)
+					return
+				}
 			}
 		case "R":
 			z.FirstRewindSeq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4196,7 +4212,11 @@ func (z *RepoState) Msgsize() (s int) {
 	} else {
 		s += z.ForkPoint.Msgsize()
 	}
-	s += 3 + msgp.StringPrefixSize + len(z.ForkBranch) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	s += 3 + msgp.ArrayHeaderSize
+	for za0003 := range z.ForkBranches {
+		s += msgp.StringPrefixSize + len(z.ForkBranches[za0003])
+	}
+	s += 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	return
 }
 

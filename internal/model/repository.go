@@ -76,8 +76,8 @@ type RepoState struct {
 	// ForkPoint is the commit at which a fork's default branch started. The first effect sets it, from cluster version 3.
 	// An immediate collection that removes that commit sets it to the newest remaining ancestor.
 	ForkPoint *object.ID `msg:"F,omitempty"`
-	// ForkBranch, from cluster version 4, is the first DefaultBranch of a fork that got another one at Seq 0.
-	ForkBranch string `msg:"FB,omitempty"`
+	// ForkBranches, from cluster version 4, lists the earlier values of DefaultBranch of a fork at Seq 0, oldest first.
+	ForkBranches []string `msg:"FB,omitempty"`
 	// FirstRewindSeq is the first effect with Change.HasRewind, or 0. Before it, no ref returns to an earlier value.
 	FirstRewindSeq uint64 `msg:"R,omitempty"`
 	// Namespace is scheduler.Key.Namespace. It is set only by Repository.GetActorState, and never stored.

@@ -15,7 +15,6 @@ import (
 	"gitfleet/client"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -105,12 +104,12 @@ func testForkPointUsesACorrectedDefaultBranch(f *fixture, namespace string) {
 	f.requireStatus(201, f.AdminToken, "POST", "/v1/repos/"+parent+"/forks", api.ForkRequest{Name: fork})
 	readBaseWithDefault := func(branch string) string {
 		f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/"+fork, api.UpdateRequest{DefaultBranch: &branch})
-		return decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+fork+"/compare", nil)).Base
+		return decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+fork+"/compare?head=topic", nil)).Base
 	}
 	require.Equal(t, expectedBase, readBaseWithDefault("master"))
-	base := readBaseWithDefault("topic")
-	knownbug.ExpectFailure(t, "a second default branch moves the fork point of an unwritten fork", func(t require.TestingT) { require.Equal(t, expectedBase, base) })
-	require.Equal(t, expectedBase, readBaseWithDefault("master"))
+	for _, branch := range []string{"topic", "unborn", "main", "topic"} {
+		require.Equal(t, expectedBase, readBaseWithDefault(branch), "default_branch is %s", branch)
+	}
 	w.RunGit("push", f.getNode(0).GetRemote(fork), "HEAD:refs/heads/master")
 	for _, branch := range []string{"master", "topic"} {
 		require.Equal(t, expectedBase, readBaseWithDefault(branch), "default_branch is %s after a push", branch)

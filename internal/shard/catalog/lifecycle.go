@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -64,6 +66,9 @@ func (c *Catalog) createRepository(command *Command) Outcome {
 	return c.recordResult(command, appendValue(nil, repository))
 }
 
+// maxForkBranches bounds model.RepoState.ForkBranches.
+const maxForkBranches = 16
+
 func (c *Catalog) updateRepository(command *Command) Outcome {
 	current, err := c.GetLiveRepository(command.Update.Repo)
 	if err != nil {
@@ -83,8 +88,9 @@ func (c *Catalog) updateRepository(command *Command) Outcome {
 	if command.Version >= model.ClusterVersion4 {
 		updateSelfProtection(&repository, current, &settings)
 		isUnwrittenFork := current.State.Seq == 0 && len(current.State.Lineage.Ancestors) > 0
-		if isUnwrittenFork && settings.DefaultBranch != nil && current.State.ForkBranch == "" {
-			repository.State.ForkBranch = current.State.DefaultBranch
+		branches, previous := current.State.ForkBranches, current.State.DefaultBranch
+		if isUnwrittenFork && settings.DefaultBranch != nil && len(branches) < maxForkBranches && !slices.Contains(branches, previous) {
+			repository.State.ForkBranches = append(slices.Clip(branches), previous)
 		}
 	} else if settings.ReadOnly != nil && *settings.ReadOnly || settings.DenyForcePush != nil && *settings.DenyForcePush {
 		repository.IsSelfProtected = false

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"slices"
 	"strings"
 
 	"gitfleet/internal/git/object"
@@ -74,17 +75,15 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 	}, nil
 }
 
-// FindForkPoint returns the commit at which the default branch of a fork started, or nil. refs belongs to state.
+// FindForkPoint returns the commit at which the first existing default branch of a fork started, or nil. refs belongs to state.
 func FindForkPoint(state *model.RepoState, refs layer.Refs) *object.ID {
 	if state.Seq > 0 {
 		return state.ForkPoint
 	}
-	inherited, found := refs.Find(protocol.BranchPrefix + cmp.Or(state.ForkBranch, state.DefaultBranch))
-	if !found && state.ForkBranch != "" { // The parent's default branch did not exist.
-		inherited, found = refs.Find(protocol.BranchPrefix + state.DefaultBranch)
-	}
-	if found {
-		return &inherited.ID
+	for _, branch := range append(slices.Clip(state.ForkBranches), state.DefaultBranch) {
+		if inherited, found := refs.Find(protocol.BranchPrefix + branch); found {
+			return &inherited.ID
+		}
 	}
 	return nil
 }
