@@ -57,7 +57,7 @@ func TestCrash_resumesSlowCloneFromRebuiltPack(t *testing.T) {
 }
 
 func startShallowClone(t *testing.T, remote, tip string) io.Reader {
-	request := fmt.Sprintf("0032want %s\n000ddeepen 1\n00000009done\n", tip)
+	request := fmt.Sprintf("003ewant %s include-tag\n000ddeepen 1\n00000009done\n", tip)
 	response, err := http.Post(remote+"/git-upload-pack", "application/x-git-upload-pack-request", bytes.NewBufferString(request))
 	require.NoError(t, err)
 	t.Cleanup(func() { response.Body.Close() })
@@ -88,6 +88,9 @@ func verifySlowClones(t *testing.T, restart func(gateway, other *testcluster.Nod
 		// The stalled response must not hold the node's only pacing slot.
 		_, err := io.Copy(io.Discard, startShallowClone(t, gateway.GetRemote(name), tip))
 		require.NoError(t, err)
+		// A plan of the new version would include this tag.
+		tree.RunGit("tag", "--message=release", fmt.Sprint("release-", gateway.ID))
+		tree.RunGit("push", "--tags", gateway.GetRemote(name))
 		for _, node := range c.Nodes {
 			if node != gateway {
 				restart(gateway, node)

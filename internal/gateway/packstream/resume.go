@@ -26,7 +26,7 @@ var resumeCounter = promauto.NewCounter(prometheus.CounterOpts{
 var ErrPlanChanged = status.Errorf(status.Unavailable, "the new plan yields a different response")
 
 // ReplanFunc opens a new plan for the request of a stream whose extent has become unreadable.
-// Planning is deterministic, so it yields the same pack unless the repository was compacted.
+// Planning is deterministic, so it yields the same pack while the version of the first plan is readable.
 type ReplanFunc func() (*Stream, error)
 
 // Send writes the pack to w, in band-1 frames if sideBand is set, without a final flush

@@ -108,6 +108,17 @@ func (e *exchange) planFetch(ctx context.Context, call shardapi.FetchCall) (*act
 
 // replanFetch is the packstream.ReplanFunc of a request that was answered with previous.
 func (e *exchange) replanFetch(ctx context.Context, call shardapi.FetchCall, previous *actorapi.FetchResponse) (*packstream.Stream, error) {
+	if previous.Version != nil {
+		resumed := call
+		resumed.ResumedVersion = previous.Version
+		if stream, err := e.openRepeatedPlan(ctx, resumed, previous); err == nil {
+			return stream, nil
+		}
+	}
+	return e.openRepeatedPlan(ctx, call, previous) // The current version often yields the same pack.
+}
+
+func (e *exchange) openRepeatedPlan(ctx context.Context, call shardapi.FetchCall, previous *actorapi.FetchResponse) (*packstream.Stream, error) {
 	result, stream, err := e.planFetch(ctx, call)
 	if err != nil || stream != nil && bytes.Equal(result.Prefix, previous.Prefix) {
 		return stream, err

@@ -139,6 +139,7 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 		request.DefersLongList = call.DefersLongList
 		return l.serveListRefs(ctx, request)
 	}
+	request.ResumedVersion = call.ResumedVersion
 	if !call.OmitsPack {
 		if response := l.service.recentPushes.serveFetch(request); response != nil {
 			return response, nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // CreateCall is one attempt of a CreateRequest.
@@ -95,10 +96,11 @@ type FetchCall struct {
 	Target     Target
 	ProtocolV2 bool
 	Body       []byte
-	// DefersLongList and OmitsPack are those of actorapi.FetchRequest.
-	DefersLongList bool             `msg:"dl,omitempty"`
-	OmitsPack      bool             `msg:",omitempty"`
-	TermReport     model.TermReport `msg:"Witness"`
+	// DefersLongList, OmitsPack and ResumedVersion are those of actorapi.FetchRequest.
+	DefersLongList bool                   `msg:"dl,omitempty"`
+	OmitsPack      bool                   `msg:",omitempty"`
+	ResumedVersion *actorapi.FetchVersion `msg:"rv,omitempty"`
+	TermReport     model.TermReport       `msg:"Witness"`
 }
 
 // ContentCall holds the arguments of Backend.RequestContent.

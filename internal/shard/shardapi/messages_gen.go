@@ -5,6 +5,7 @@ package shardapi
 import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -2027,8 +2028,8 @@ func (z FeedStart) Msgsize() (s int) {
 func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.DefersLongList == false {
 		zb0001Len--
@@ -2037,6 +2038,10 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.OmitsPack == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.ResumedVersion == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2065,6 +2070,19 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "OmitsPack"
 			o = append(o, 0xa9, 0x4f, 0x6d, 0x69, 0x74, 0x73, 0x50, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.OmitsPack)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "rv"
+			o = append(o, 0xa2, 0x72, 0x76)
+			if z.ResumedVersion == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.ResumedVersion.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ResumedVersion")
+					return
+				}
+			}
 		}
 		// string "Witness"
 		o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
@@ -2125,6 +2143,23 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OmitsPack")
 				return
 			}
+		case "rv":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ResumedVersion = nil
+			} else {
+				if z.ResumedVersion == nil {
+					z.ResumedVersion = new(actorapi.FetchVersion)
+				}
+				bts, err = z.ResumedVersion.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ResumedVersion")
+					return
+				}
+			}
 		case "Witness":
 			bts, err = z.TermReport.UnmarshalMsg(bts)
 			if err != nil {
@@ -2145,7 +2180,13 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 3 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + z.TermReport.Msgsize()
+	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 3 + msgp.BoolSize + 10 + msgp.BoolSize + 3
+	if z.ResumedVersion == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ResumedVersion.Msgsize()
+	}
+	s += 8 + z.TermReport.Msgsize()
 	return
 }
 

@@ -4,13 +4,17 @@ import (
 	"bufio"
 	"context"
 
+	"github.com/cespare/xxhash/v2"
+
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
 )
 
 const (
@@ -19,9 +23,18 @@ const (
 	spoolBytes = 2 << 20
 )
 
+var errVersionReplaced = status.Errorf(status.Conflict, "the version of the resumed fetch is no longer readable")
+
 // Fetch implements actorapi.Fetch.
 func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*actorapi.FetchResponse, error) {
-	view, err := h.OpenView(ctx, &request.Repo)
+	state, err := selectFetchState(request)
+	if err != nil {
+		return nil, err
+	}
+	view, err := h.OpenView(ctx, state)
+	if code := status.GetCode(err); request.ResumedVersion != nil && (code == status.Unavailable || code == status.Corrupt) {
+		return nil, errVersionReplaced // A checkpoint may have pruned that version, or a forced recovery replaced it.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -43,9 +56,27 @@ func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*acto
 	result := &actorapi.FetchResponse{Prefix: response.Prefix, Plan: response.Plan, SideBand: response.SideBand}
 	if response.Plan != nil {
 		result.ClonedTips = selectClonedTips(view, response.FirstWants)
+		if len(response.Plan.Extents) > 0 {
+			result.Version = &actorapi.FetchVersion{Snapshot: state.GetSnapshot(), LineageDigest: computeLineageDigest(&state.Lineage)}
+		}
 	}
 	return result, nil
 }
+
+// selectFetchState returns request.Repo, at request.ResumedVersion if that is set. It refuses a version that may have collected objects.
+func selectFetchState(request *actorapi.FetchRequest) (*model.RepoState, error) {
+	if request.ResumedVersion == nil {
+		return &request.Repo, nil
+	}
+	state, resumed := request.Repo, request.ResumedVersion.Snapshot
+	if resumed.Repo != state.ID || resumed.Seq > state.Seq || resumed.Seq < state.Collected.End || request.ResumedVersion.LineageDigest != computeLineageDigest(&state.Lineage) {
+		return nil, errVersionReplaced
+	}
+	state.Seq, state.EffectID = resumed.Seq, resumed.EffectID
+	return &state, nil
+}
+
+func computeLineageDigest(lineage *model.Lineage) uint64 { return xxhash.Sum64(layer.Encode(lineage)) }
 
 // fetchEnvironment is the uploadpack.Environment of one call.
 type fetchEnvironment struct {

@@ -6,8 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/git/object"
-	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
@@ -26,20 +25,16 @@ func TestHost_Compact_knownIssueCountsAnOlderForkAfterALineageChange(t *testing.
 }
 
 // The gateway continues a response only if the repeated request yields the same pack.
-func TestHost_Fetch_knownIssueRepeatedPlanChangesWithATag(t *testing.T) {
-	r := newTestNode(t).createRepository()
-	tip := r.pushCommit(mainBranch)
-	body := pktline.AppendLine(pktline.AppendFlush(pktline.AppendLine(nil, "want ", tip.String(), " include-tag")), "done")
-	planClone := func() *actorapi.FetchResponse {
-		return callHost(r.node, (*Host).Fetch, &actorapi.FetchRequest{Repo: r.state, Body: body})
+func TestHost_Fetch_knownIssueCannotRepeatThePlanOfAPrunedVersion(t *testing.T) {
+	r, request, _ := planCloneAndPushTag(t)
+	for range housekeeping.RecentVersionCount {
+		r.pushCommit(mainBranch)
 	}
-	first := planClone()
-	tag, data := newTagPack(tip, object.TypeCommit)
-	r.pushAccepted(newMutation(data, model.RefUpdate{Name: releaseTag, New: tag}))
-	repeated := planClone()
-	knownbug.ExpectFailure(t, "a clone that loses a node cannot continue after a compaction or tag update", func(t require.TestingT) {
-		require.Equal(t, first.Plan.ObjectCount, repeated.Plan.ObjectCount)
-	})
+	r.checkpoint()
+	request.Repo = r.state
+	_, err := tryCallHost(r.node, (*Host).Fetch, request)
+	knownbug.ExpectFailure(t, "a clone that loses a node cannot continue once its version is pruned", func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorIs(t, err, errVersionReplaced)
 }
 
 func TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs(t *testing.T) {

@@ -46,6 +46,14 @@ type FetchRequest struct {
 	OmitsPack bool `msg:",omitempty"`
 	// DefersLongList allows FetchResponse.IsListDeferred.
 	DefersLongList bool `msg:",omitempty"`
+	// ResumedVersion, unless it is nil, is the FetchResponse.Version of an earlier answer, which the plan has to repeat.
+	ResumedVersion *FetchVersion `msg:",omitempty"`
+}
+
+// FetchVersion identifies the state of a repository that a plan was computed from.
+type FetchVersion struct {
+	Snapshot      model.Snapshot `msg:"s"`
+	LineageDigest uint64         `msg:"l"`
 }
 
 // FetchResponse is the answer to a git-upload-pack request: Prefix verbatim, then the
@@ -58,6 +66,8 @@ type FetchResponse struct {
 	IsListDeferred bool `msg:",omitempty"`
 	// ClonedTips lists commits at which the client starts a history. Only the owner reads it.
 	ClonedTips []object.ID `msg:",omitempty"`
+	// Version is set if Plan reads an extent.
+	Version *FetchVersion `msg:",omitempty"`
 }
 
 // Mutation is one push or one finished compaction.

@@ -1105,8 +1105,8 @@ func (z *EventsResponse) Msgsize() (s int) {
 func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.OmitsPack == false {
 		zb0001Len--
@@ -1115,6 +1115,10 @@ func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DefersLongList == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.ResumedVersion == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1143,6 +1147,25 @@ func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "DefersLongList"
 			o = append(o, 0xae, 0x44, 0x65, 0x66, 0x65, 0x72, 0x73, 0x4c, 0x6f, 0x6e, 0x67, 0x4c, 0x69, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.DefersLongList)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "ResumedVersion"
+			o = append(o, 0xae, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			if z.ResumedVersion == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "s"
+				o = append(o, 0x82, 0xa1, 0x73)
+				o, err = z.ResumedVersion.Snapshot.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ResumedVersion", "Snapshot")
+					return
+				}
+				// string "l"
+				o = append(o, 0xa1, 0x6c)
+				o = msgp.AppendUint64(o, z.ResumedVersion.LineageDigest)
+			}
 		}
 	}
 	return
@@ -1196,6 +1219,52 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DefersLongList")
 				return
 			}
+		case "ResumedVersion":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ResumedVersion = nil
+			} else {
+				if z.ResumedVersion == nil {
+					z.ResumedVersion = new(FetchVersion)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ResumedVersion")
+					return
+				}
+				for zb0002 > 0 {
+					zb0002--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ResumedVersion")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "s":
+						bts, err = z.ResumedVersion.Snapshot.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ResumedVersion", "Snapshot")
+							return
+						}
+					case "l":
+						z.ResumedVersion.LineageDigest, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ResumedVersion", "LineageDigest")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ResumedVersion")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1210,7 +1279,12 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 10 + msgp.BoolSize + 15 + msgp.BoolSize
+	s = 1 + 5 + z.Repo.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 15
+	if z.ResumedVersion == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + z.ResumedVersion.Snapshot.Msgsize() + 2 + msgp.Uint64Size
+	}
 	return
 }
 
@@ -1218,8 +1292,8 @@ func (z *FetchRequest) Msgsize() (s int) {
 func (z *FetchResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.IsListDeferred == false {
 		zb0001Len--
@@ -1228,6 +1302,10 @@ func (z *FetchResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Version == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1266,6 +1344,25 @@ func (z *FetchResponse) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "ClonedTips", za0001)
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Version"
+			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			if z.Version == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "s"
+				o = append(o, 0x82, 0xa1, 0x73)
+				o, err = z.Version.Snapshot.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Version", "Snapshot")
+					return
+				}
+				// string "l"
+				o = append(o, 0xa1, 0x6c)
+				o = msgp.AppendUint64(o, z.Version.LineageDigest)
 			}
 		}
 	}
@@ -1344,6 +1441,52 @@ func (z *FetchResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Version":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Version = nil
+			} else {
+				if z.Version == nil {
+					z.Version = new(FetchVersion)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Version")
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Version")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "s":
+						bts, err = z.Version.Snapshot.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Version", "Snapshot")
+							return
+						}
+					case "l":
+						z.Version.LineageDigest, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Version", "LineageDigest")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Version")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1368,6 +1511,77 @@ func (z *FetchResponse) Msgsize() (s int) {
 	for za0001 := range z.ClonedTips {
 		s += z.ClonedTips[za0001].Msgsize()
 	}
+	s += 8
+	if z.Version == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + z.Version.Snapshot.Msgsize() + 2 + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FetchVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "s"
+	o = append(o, 0x82, 0xa1, 0x73)
+	o, err = z.Snapshot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Snapshot")
+		return
+	}
+	// string "l"
+	o = append(o, 0xa1, 0x6c)
+	o = msgp.AppendUint64(o, z.LineageDigest)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FetchVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "s":
+			bts, err = z.Snapshot.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
+		case "l":
+			z.LineageDigest, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LineageDigest")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FetchVersion) Msgsize() (s int) {
+	s = 1 + 2 + z.Snapshot.Msgsize() + 2 + msgp.Uint64Size
 	return
 }
 
