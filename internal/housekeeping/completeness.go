@@ -6,6 +6,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/visibility"
 )
 
 // lookupBatchSize bounds the memory of the ids whose visibility is checked together.
@@ -41,6 +42,45 @@ func (p *Plan) IsComplete(ctx context.Context, source, result *odb.Store) (bool,
 	required.AddAll(&p.roots.tags)
 	required.AddAll(&p.roots.contents)
 	return hasCopies(ctx, source, &required, result)
+}
+
+// KeepsInheritedObjects reports whether plan, whose store is result, neither removes nor hides an inherited object besides the tag list.
+func (c *Collection) KeepsInheritedObjects(ctx context.Context, plan *Plan, result *odb.Store) (_ bool, err error) {
+	for location := range plan.Garbage.All() {
+		if location.Pack < c.getFirstOwnPack() && !c.IsTagList(location) {
+			return false, nil
+		}
+	}
+	// Commits and tags come first, because a hidden tree or blob takes a walk of the whole history.
+	var commitsAndTags, contents revwalk.Set
+	if c.Lineage.RestrictedCount > 0 {
+		if commitsAndTags, err = visibility.NewChecker(ctx, c.Store).LocateListedTags(); err != nil {
+			return false, err
+		}
+		root, err := c.Store.Locate(*c.Lineage.Root)
+		if err != nil {
+			return false, err
+		}
+		commitsAndTags.Add(root)
+	}
+	for packIndex := c.FirstPacks[c.Lineage.RestrictedCount]; packIndex < c.getFirstOwnPack(); packIndex++ {
+		for location := range iteratePack(c.Store, packIndex) {
+			if objectType := c.Store.GetType(location); objectType == object.TypeCommit || objectType == object.TypeTag {
+				commitsAndTags.Add(location)
+			} else if !c.Store.ListPacks()[packIndex].Index.IsConnected() && !c.IsTagList(location) {
+				contents.Add(location)
+			}
+		}
+	}
+	if isKept, err := hasCopies(ctx, c.Store, &commitsAndTags, result); !isKept {
+		return false, err
+	}
+	return hasCopies(ctx, c.Store, &contents, result)
+}
+
+// IsTagList reports whether location has c.Lineage.TagList, which no client has pushed.
+func (c *Collection) IsTagList(location odb.Location) bool {
+	return c.Lineage.TagList != nil && c.Store.GetID(location) == *c.Lineage.TagList
 }
 
 // hasCopies reports whether each of the objects of source in required is visible in result.

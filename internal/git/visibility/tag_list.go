@@ -43,8 +43,8 @@ func (c Checker) SelectTags(refs []model.Ref, commit odb.Location) (selected []m
 	return selected, slices.Concat(hashes...), nil
 }
 
-// locateListedTags returns the tags of the restriction's TagList.
-func (c Checker) locateListedTags() (tags revwalk.Set, err error) {
+// LocateListedTags returns the tags of the restriction's TagList.
+func (c Checker) LocateListedTags() (tags revwalk.Set, err error) {
 	id := c.store.GetRestriction().TagList
 	if id.IsZero() {
 		return tags, nil

@@ -90,7 +90,7 @@ func (c Checker) selectHidden(objects iter.Seq[odb.Location], pushed *odb.Pack) 
 		root, err = walker.Peel(root, &rootTags)
 	}
 	if tags.RemoveAll(&rootTags); err == nil && tags.Len() > 0 {
-		listedTags, err = c.locateListedTags()
+		listedTags, err = c.LocateListedTags()
 		tags.RemoveAll(&listedTags)
 	}
 	if err == nil && commits.Len() > 0 && c.store.GetType(root) == object.TypeCommit {
@@ -152,7 +152,7 @@ func (c Checker) HideObjects() (*odb.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	tags, err := c.locateListedTags()
+	tags, err := c.LocateListedTags()
 	return c.store.WithVisibility(func(location odb.Location) bool {
 		return location.Pack >= restriction.PackCount || isReachable(location) || tags.Contains(location)
 	}), err

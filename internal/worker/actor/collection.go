@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/repack"
+	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/quota"
@@ -59,9 +60,6 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		Compaction: committed.describeOwnPacks(max(plan.FirstPack, len(inherited.packs)), len(store.ListPacks())),
 		Collection: &collection{OldLineage: inherited.lineage, NewLineage: plan.Lineage, Seq: stage.Repo.Seq, IsImmediate: request.IsImmediate},
 	}
-	if plan.Lineage == nil {
-		work.Collection.FirstSeq = h.findFirstSeqWithGarbage(ctx, &stage.Repo, request.PinnedSeqs, committed, plan)
-	}
 	if forkPoint := stage.Repo.ForkPoint; forkPoint != nil && request.IsImmediate {
 		if work.Collection.ForkPoint, err = plan.FindKeptAncestor(ctx, store, *forkPoint); err != nil {
 			return nil, err
@@ -78,12 +76,21 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	if work.Pack, err = h.writeReachableObjects(ctx, stage, store, &plan.Selection, inheritedBytes); err != nil {
 		return nil, err
 	}
+	keepsInherited := plan.Lineage == nil
 	err = h.checkRewrite(ctx, committed, *cmp.Or(plan.Lineage, &inherited.lineage), plan.FirstPack, work.Pack, func(result *odb.Store) (bool, error) {
 		work.Collection.CopiedBytes = keptCopiedBytes + plan.MeasureCopiedBytes(store, result) - copiedBytes
+		if !keepsInherited && request.IsImmediate {
+			if keepsInherited, err = input.KeepsInheritedObjects(ctx, plan, result); err != nil {
+				return false, err
+			}
+		}
 		return plan.IsComplete(ctx, store, result)
 	})
 	if err != nil {
 		return nil, err
+	}
+	if keepsInherited {
+		work.Collection.FirstSeq = h.findFirstSeqWithGarbage(ctx, &stage.Repo, request.PinnedSeqs, committed, input, plan)
 	}
 	response := newStageResponse(work)
 	response.RemovedObjectCount, response.RemovedBytes = int64(plan.Garbage.Len()), plan.GarbageBytes
@@ -127,14 +134,23 @@ func (h *Host) openOwnLayer(ctx context.Context, state *model.RepoState, seq uin
 }
 
 // findFirstSeqWithGarbage returns the first of pinnedSeqs that has an object of plan.Garbage, or state.Seq.
-func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoState, pinnedSeqs []uint64, committed *version, plan *housekeeping.Plan) uint64 {
+// It ignores the tag list, and returns the next seq if there is no other garbage.
+func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoState, pinnedSeqs []uint64, committed *version, input *housekeeping.Collection, plan *housekeeping.Plan) uint64 {
 	store, ownPacks := committed.getStore(ctx), committed.own.Packs
 	// The ordinal of a pack of inherited objects is negative, and below those of all earlier packs.
 	garbageOrdinal := int64(0)
+	var garbage revwalk.Set
 	for location := range plan.Garbage.All() {
+		if input.IsTagList(location) {
+			continue
+		}
+		garbage.Add(location)
 		if ownIndex := location.Pack - len(committed.inherited.packs); ownIndex >= 0 {
 			garbageOrdinal = min(garbageOrdinal, ownPacks[ownIndex].Ordinal)
 		}
+	}
+	if garbage.Len() == 0 {
+		return state.Seq + 1
 	}
 	index := sort.Search(len(pinnedSeqs), func(index int) bool {
 		if pinnedSeqs[index] >= state.Seq {
@@ -148,7 +164,7 @@ func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoSta
 		if garbageOrdinal < 0 && (len(own.Packs) == 0 || own.Packs[0].Ordinal > garbageOrdinal) {
 			return true // The version inherits what was copied later.
 		}
-		for location := range plan.Garbage.All() {
+		for location := range garbage.All() {
 			if _, found := pinned.FindHash(store.GetHash(location)); found {
 				return true
 			}

@@ -12,14 +12,18 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-func TestHost_Compact_knownIssueCountsAnOlderForkAfterALineageChange(t *testing.T) {
+func TestHost_Compact_knownIssueCountsAForkFromBeforeAPrunedMerge(t *testing.T) {
 	parent := newTestNode(t).createRepository()
-	parent.pushTaggedCommit()
-	r := parent.forkWith(actorapi.ForkPointRequest{Ref: "main", KeepsTags: true})
+	base := parent.pushCommit(mainBranch)
+	r := parent.fork()
+	r.pushCommit("refs/heads/topic")
 	pinnedSeq := r.state.Seq
-	r.deleteRef("refs/heads/secret", r.pushCommit("refs/heads/secret"))
+	landing := newLanding(model.StrategyFastForward, parent.pushCommit(mainBranch), nil)
+	landing.Landing.ParentRef, landing.Parent = mainBranch, &actorapi.ParentVersion{Lineage: parent.fork().state.Lineage}
+	require.NotNil(t, r.push(landing).Change.Lineage)
+	r.pushRandomCommit(mainBranch, 10, base)
 	r.push(r.stageCollection(actorapi.CollectionRequest{IsImmediate: true, PinnedSeqs: []uint64{pinnedSeq}}))
-	knownbug.ExpectFailure(t, "a prune of a fork can name forks without a removed object", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "a prune of a commit that was merged from the parent names older forks", func(t require.TestingT) {
 		require.False(t, r.state.Collected.Contains(pinnedSeq))
 	})
 }
