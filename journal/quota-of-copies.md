@@ -10,5 +10,18 @@ The tests are `TestHost_Compact_countsOnlyTheRemainingCopiesAsCopied` and `TestQ
 A model-run test of this fix found that a collection took the older credit of refs for that of objects, and removed it. The part of the credit that may
 offset refs now stays. The test is `TestHost_Compact_keepsTheCreditOfRefsThatClusterVersion3Copied`.
 
-Open: the record does not tell whether its credit includes refs. So a fork with own refs during a collection keeps the credit of removed copies, up to the size of those refs.
-The test is `TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs`.
+That let every fork with own refs keep the credit of removed copies, up to the size of those refs. A record whose credit starts at cluster version 4 now says that it includes no refs.
+The test is `TestQuotaGivesNoCreditForRemovedCopiesToAForkWithManyRefs`.
+
+## Open
+
+Three cases need a figure that an earlier release did not store. Raising `max_bytes` ends each refusal.
+
+| Case | Why it cannot be computed | Test |
+|---|---|---|
+| The credit that 5c1499f gave outlasts the copies | It is one sum for objects and refs | `TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs` |
+| The copies of 679e562 have no credit | Compactions merge them with pushed packs, under the same ordinal | `TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota` |
+| The tags that 5c1499f kept have no credit | They are stored like pushed tags, and the first version and its event are pruned | `TestUpgrade_inheritedTagsDoNotCountAgainstTheQuota` |
+
+A copy of inherited deltas whose bases are hidden has to store them whole. Without a bound one small push could fill the disks, and with any bound some flattening is refused.
+The bound is 1 GiB. The test is `TestHost_Compact_knownIssueCannotFlattenDeltasAboveTheGrowthLimit`.

@@ -211,8 +211,8 @@ func (z Attributions) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.SizeBytes == 0 {
 		zb0001Len--
@@ -242,21 +242,25 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.ForkPoint == nil {
+	if z.HasSeparateRefCredit == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.HasRewind == false {
+	if z.ForkPoint == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.MayLeaveGarbage == false {
+	if z.HasRewind == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Collection == nil {
+	if z.MayLeaveGarbage == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Collection == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -320,6 +324,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.CopiedRefBytes)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "S"
+			o = append(o, 0xa1, 0x53)
+			o = msgp.AppendBool(o, z.HasSeparateRefCredit)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "F"
 			o = append(o, 0xa1, 0x46)
 			if z.ForkPoint == nil {
@@ -332,17 +341,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "R"
 			o = append(o, 0xa1, 0x52)
 			o = msgp.AppendBool(o, z.HasRewind)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendBool(o, z.MayLeaveGarbage)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			if z.Collection == nil {
@@ -482,6 +491,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CopiedRefBytes")
 				return
 			}
+		case "S":
+			z.HasSeparateRefCredit, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasSeparateRefCredit")
+				return
+			}
 		case "F":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -587,7 +602,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.Lineage.Msgsize()
 	}
-	s += 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2
+	s += 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.BoolSize + 2
 	if z.ForkPoint == nil {
 		s += msgp.NilSize
 	} else {
@@ -4224,8 +4239,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -4291,41 +4306,45 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.LostLayer == nil {
+	if z.HasSeparateRefCredit == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.CreatedBy.IsZero() {
+	if z.LostLayer == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.ReadRepos == nil {
+	if z.CreatedBy.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.TokenKeyID == 0 {
+	if z.ReadRepos == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.IsSelfProtected == false {
+	if z.TokenKeyID == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.SelfProtections == 0 {
+	if z.IsSelfProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.EventlessCount == 0 {
+	if z.SelfProtections == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.DeletedIndex == 0 {
+	if z.EventlessCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Origin == nil {
+	if z.DeletedIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4448,6 +4467,11 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.CopiedRefBytes)
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "SR"
+			o = append(o, 0xa2, 0x53, 0x52)
+			o = msgp.AppendBool(o, z.HasSeparateRefCredit)
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "X"
 			o = append(o, 0xa1, 0x58)
 			if z.LostLayer == nil {
@@ -4460,12 +4484,12 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "I"
 			o = append(o, 0xa1, 0x49)
 			o = msgp.AppendBytes(o, (z.CreatedBy)[:])
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
@@ -4473,32 +4497,32 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, (z.ReadRepos[za0006])[:])
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "TK"
 			o = append(o, 0xa2, 0x54, 0x4b)
 			o = msgp.AppendUint32(o, z.TokenKeyID)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.IsSelfProtected)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "SP"
 			o = append(o, 0xa2, 0x53, 0x50)
 			o = msgp.AppendUint8(o, uint8(z.SelfProtections))
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "EC"
 			o = append(o, 0xa2, 0x45, 0x43)
 			o = msgp.AppendUint64(o, z.EventlessCount)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "O"
 			o = append(o, 0xa1, 0x4f)
 			if z.Origin == nil {
@@ -4729,6 +4753,12 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CopiedRefBytes")
 				return
 			}
+		case "SR":
+			z.HasSeparateRefCredit, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasSeparateRefCredit")
+				return
+			}
 		case "X":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4846,7 +4876,7 @@ func (z *Repository) Msgsize() (s int) {
 	for za0004 := range z.Labels {
 		s += msgp.StringPrefixSize + len(z.Labels[za0004])
 	}
-	s += 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2
+	s += 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 3 + msgp.BoolSize + 2
 	if z.LostLayer == nil {
 		s += msgp.NilSize
 	} else {

@@ -134,6 +134,8 @@ type Repository struct {
 	// CopiedBytes and CopiedRefBytes are the sums of those of each Change. They do not count against MaxBytes.
 	CopiedBytes    int64 `msg:"B,omitempty"`
 	CopiedRefBytes int64 `msg:"R,omitempty"`
+	// HasSeparateRefCredit is set if CopiedBytes is known to include no refs.
+	HasSeparateRefCredit bool `msg:"SR,omitempty"`
 	// LostLayer is an inherited layer that a forced recovery has dropped. It needs cluster version 4.
 	LostLayer *Snapshot `msg:"X,omitempty"`
 	// CreatedBy is the token that created the repository. It is zero for the admin token, and before cluster version 3.
@@ -196,6 +198,8 @@ type Change struct {
 	CopiedBytes int64 `msg:"B,omitempty"`
 	// CopiedRefBytes is the size of the inherited refs that become its own. Before cluster version 4, CopiedBytes includes it.
 	CopiedRefBytes int64 `msg:"C,omitempty"`
+	// HasSeparateRefCredit is set, from cluster version 4, by every effect that may copy refs.
+	HasSeparateRefCredit bool `msg:"S,omitempty"`
 	// ForkPoint sets RepoState.ForkPoint if it is not nil.
 	ForkPoint *object.ID `msg:"F,omitempty"`
 	// HasRewind is set, from cluster version 3, if the effect deletes a ref or makes a forced update.

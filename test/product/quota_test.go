@@ -157,3 +157,27 @@ func TestQuotaIgnoresKeptTagsAndGivesNoCreditForThem(t *testing.T) {
 	_, err := source.TryGit("push", node.GetRemote("team/fork"), "main")
 	require.ErrorContains(t, err, "quota exceeded")
 }
+
+func TestQuotaGivesNoCreditForRemovedCopiesToAForkWithManyRefs(t *testing.T) {
+	t.Parallel()
+	const fork = "team/fork"
+	node, source := testcluster.Start(t, testcluster.Options{NodeCount: 1, ShardCount: 1}).Nodes[0], testcluster.NewWorkTree(t)
+	base, large := source.CommitFile("file", nil), source.CommitFile("file", testcluster.GenerateBytes(1, 50_000))
+	source.CommitFile("file", nil)
+	source.RunGit("push", node.GetRemote(node.CreateRepository("team/base").Name), base+":refs/heads/main", large+":refs/heads/large", "HEAD:refs/heads/topic")
+	source.RunGit("push", node.GetRemote("team/base"), ":topic")
+	node.Call("POST", "/v1/repos/team/base/forks", api.ForkRequest{Name: fork, MaxBytes: 50_000}, nil)
+	node.Call("DELETE", "/v1/repos/team/base?purge=true", nil, nil)
+	require.Greater(t, pruneNow(node, fork).SizeBytes, int64(50_000))
+
+	arguments := []string{"push", node.GetRemote(fork), ":large"}
+	for index := range 500 { // They count as 38 KB.
+		arguments = append(arguments, fmt.Sprint(base, ":refs/tags/", index))
+	}
+	source.RunGit(arguments...)
+	require.Less(t, pruneNow(node, fork).SizeBytes, int64(1000))
+	source.RunGit("reset", "--hard", base)
+	source.CommitFile("file", testcluster.GenerateBytes(2, 30_000))
+	_, err := source.TryGit("push", node.GetRemote(fork), "main")
+	require.ErrorContains(t, err, "quota exceeded")
+}

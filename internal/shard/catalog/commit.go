@@ -113,6 +113,9 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 	c.recordEpoch(state)
 	state.EffectID = change.EffectID
 	repository.SizeBytes = change.SizeBytes
+	if change.HasSeparateRefCredit && repository.CopiedBytes == 0 {
+		repository.HasSeparateRefCredit = true
+	}
 	repository.CopiedBytes += change.CopiedBytes
 	repository.CopiedRefBytes += change.CopiedRefBytes
 	assignIfSet(&state.Lineage, change.Lineage)

@@ -57,7 +57,7 @@ func (s *stage) newRequest(repository *model.Repository) *actorapi.StageRequest 
 	return &actorapi.StageRequest{
 		Repo: repository.GetActorState(), Stage: s.id, ClusterVersion: config.Directory.GetClusterVersion(),
 		SizeBytes: repository.SizeBytes, CopiedBytes: repository.CopiedBytes, CopiedRefBytes: repository.CopiedRefBytes,
-		MaxBytes: cmp.Or(repository.MaxBytes, config.MaxRepositoryBytes),
+		HasSeparateRefCredit: repository.HasSeparateRefCredit, MaxBytes: cmp.Or(repository.MaxBytes, config.MaxRepositoryBytes),
 	}
 }
 

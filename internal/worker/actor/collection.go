@@ -66,7 +66,10 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		}
 	}
 	// Before cluster version 4, stage.CopiedBytes included copied refs. So the part that may offset refs stays.
-	refBytes := max(inherited.measureAddedRefs(committed.refs)-stage.CopiedRefBytes, 0)
+	var refBytes int64
+	if !stage.HasSeparateRefCredit {
+		refBytes = max(inherited.measureAddedRefs(committed.refs)-stage.CopiedRefBytes, 0)
+	}
 	copiedBytes := min(max(stage.CopiedBytes-refBytes, 0), stage.SizeBytes)
 	keptCopiedBytes := plan.MarkInherited(store, len(inherited.packs), copiedBytes)
 	inheritedBytes := copiedBytes

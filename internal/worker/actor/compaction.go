@@ -344,6 +344,7 @@ func (h *Host) listUncopiedRefs(ctx context.Context, inherited *inheritance, own
 func addCopiedRefBytes(change *model.Change, size int64, clusterVersion model.ClusterVersion) {
 	if clusterVersion >= model.ClusterVersion4 {
 		change.CopiedRefBytes += size
+		change.HasSeparateRefCredit = true
 	} else if clusterVersion == model.ClusterVersion3 {
 		change.CopiedBytes += max(size, 0)
 	}

@@ -44,10 +44,12 @@ func TestHost_Fetch_knownIssueCannotRepeatThePlanOfAPrunedVersion(t *testing.T) 
 func TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs(t *testing.T) {
 	const largeBranch = "refs/heads/large"
 	parent := newTestNode(t).createRepository()
+	parent.node.clusterVersion = model.ClusterVersion3
 	tip, large := parent.pushCommit(mainBranch), parent.pushRandomCommit(largeBranch, 50_000)
 	parent.deleteRef("refs/heads/topic", parent.pushCommit("refs/heads/topic"))
 	fork := parent.fork()
 	fork.push(fork.stageRequest(fork.newPruneRequest(0)))
+	fork.node.clusterVersion = model.ClusterVersion4
 	updates := []model.RefUpdate{{Name: largeBranch, Old: large}}
 	for index := range 1000 {
 		updates = append(updates, model.RefUpdate{Name: fmt.Sprint("refs/tags/", index), New: tip})
@@ -55,7 +57,7 @@ func TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs(t *testi
 	fork.pushAccepted(newMutation(nil, updates...))
 	fork.push(fork.stageImmediateCollection())
 	require.False(t, hasObject(fork.openView(), large))
-	knownbug.ExpectFailure(t, "a fork with many own refs keeps the quota credit of removed copies", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "a fork with many own refs keeps the quota credit of removed copies that 5c1499f made", func(t require.TestingT) {
 		require.LessOrEqual(t, fork.copiedBytes, fork.sizeBytes)
 	})
 }

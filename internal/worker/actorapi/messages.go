@@ -152,6 +152,8 @@ type StageRequest struct {
 	ClusterVersion model.ClusterVersion
 	// SizeBytes, CopiedBytes and CopiedRefBytes are those of the repository's record. MaxBytes is its quota, or 0 for none.
 	SizeBytes, CopiedBytes, CopiedRefBytes, MaxBytes int64
+	// HasSeparateRefCredit is that of the record.
+	HasSeparateRefCredit bool
 	// ExpiredLayerCount is the number of oldest ancestors whose layers were inherited before the retention of unreachable objects began.
 	ExpiredLayerCount int
 	// FormerTargets lists what the refs of the later ancestors have named, which renews the retention of an old object.

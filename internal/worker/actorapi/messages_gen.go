@@ -3164,20 +3164,20 @@ func (z SeqIndex) Msgsize() (s int) {
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.FormerTargets == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	if z.AdmittedObjects == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x8000
 	}
 	if z.Merge == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3217,10 +3217,13 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "MaxBytes"
 		o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
 		o = msgp.AppendInt64(o, z.MaxBytes)
+		// string "HasSeparateRefCredit"
+		o = append(o, 0xb4, 0x48, 0x61, 0x73, 0x53, 0x65, 0x70, 0x61, 0x72, 0x61, 0x74, 0x65, 0x52, 0x65, 0x66, 0x43, 0x72, 0x65, 0x64, 0x69, 0x74)
+		o = msgp.AppendBool(o, z.HasSeparateRefCredit)
 		// string "ExpiredLayerCount"
 		o = append(o, 0xb1, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64, 0x4c, 0x61, 0x79, 0x65, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 		o = msgp.AppendInt(o, z.ExpiredLayerCount)
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "FormerTargets"
 			o = append(o, 0xad, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerTargets)))
@@ -3259,7 +3262,7 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "AdmittedObjects"
 			o = append(o, 0xaf, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AdmittedObjects)))
@@ -3271,7 +3274,7 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Merge"
 			o = append(o, 0xa5, 0x4d, 0x65, 0x72, 0x67, 0x65)
 			if z.Merge == nil {
@@ -3346,6 +3349,12 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MaxBytes")
+				return
+			}
+		case "HasSeparateRefCredit":
+			z.HasSeparateRefCredit, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasSeparateRefCredit")
 				return
 			}
 		case "ExpiredLayerCount":
@@ -3475,7 +3484,7 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageRequest) Msgsize() (s int) {
-	s = 3 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 10 + msgp.Int64Size + 12 + msgp.Int64Size + 15 + msgp.Int64Size + 9 + msgp.Int64Size + 18 + msgp.IntSize + 14 + msgp.ArrayHeaderSize
+	s = 3 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 10 + msgp.Int64Size + 12 + msgp.Int64Size + 15 + msgp.Int64Size + 9 + msgp.Int64Size + 21 + msgp.BoolSize + 18 + msgp.IntSize + 14 + msgp.ArrayHeaderSize
 	for za0001 := range z.FormerTargets {
 		s += z.FormerTargets[za0001].Msgsize()
 	}
