@@ -39,3 +39,16 @@ func TestHost_Compact_countsOnlyVersionsWithARemovedObjectAfterALineageChange(t 
 		}
 	}
 }
+
+func TestHost_Compact_countsAVersionThatInheritsWhatAnEarlierPruneCopied(t *testing.T) {
+	parent := newTestNode(t).createRepository()
+	tag := parent.pushTaggedCommit()
+	r := parent.forkWith(actorapi.ForkPointRequest{Ref: "main", KeepsTags: true})
+	r.pushCommit(mainBranch)
+	request := actorapi.CollectionRequest{IsImmediate: true, PinnedSeqs: []uint64{r.state.Seq}}
+	require.NotNil(t, r.push(r.stageCollection(request)).Change.Lineage)
+	r.deleteRef(releaseTag, tag)
+	r.push(r.stageCollection(request))
+	require.False(t, hasObject(r.openView(), tag))
+	require.True(t, r.state.Collected.Contains(request.PinnedSeqs[0]))
+}

@@ -140,6 +140,7 @@ func (h *Host) openOwnLayer(ctx context.Context, state *model.RepoState, seq uin
 // It ignores the tag list, and returns the next seq if there is no other garbage.
 func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoState, pinnedSeqs []uint64, committed *version, input *housekeeping.Collection, plan *housekeeping.Plan) uint64 {
 	store, ownPacks := committed.getStore(ctx), committed.own.Packs
+	ownStore := odb.NewStore(state.Format, h.objects, store.ListPacks()[len(committed.inherited.packs):])
 	// The ordinal of a pack of inherited objects is negative, and below those of all earlier packs.
 	garbageOrdinal := int64(0)
 	var garbage revwalk.Set
@@ -148,8 +149,8 @@ func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoSta
 			continue
 		}
 		garbage.Add(location)
-		if ownIndex := location.Pack - len(committed.inherited.packs); ownIndex >= 0 {
-			garbageOrdinal = min(garbageOrdinal, ownPacks[ownIndex].Ordinal)
+		if ownCopy, found := ownStore.FindHash(store.GetHash(location)); found {
+			garbageOrdinal = min(garbageOrdinal, ownPacks[ownCopy.Pack].Ordinal)
 		}
 	}
 	if garbage.Len() == 0 {
@@ -192,7 +193,10 @@ func (d *effectBuilder) addCollection(ctx context.Context, work *pendingPack) er
 	}
 	ordinal, newerPackCount := d.getOrdinalBeforePacks(), len(d.base.Packs)
 	if retired := collected.effect.RetiredPacks; work.Compaction.PackCount > 0 {
-		ordinal, newerPackCount = retired.Start, len(d.base.Packs)-d.base.SearchPack(retired.End)
+		newerPackCount = len(d.base.Packs) - d.base.SearchPack(retired.End)
+		if work.Collection.NewLineage == nil { // Otherwise the pack replaces the oldest one, and may have inherited objects.
+			ordinal = retired.Start
+		}
 	}
 	if work.Pack != nil {
 		collected.addPack(work.Pack, ordinal)
