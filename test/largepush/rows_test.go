@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -115,6 +116,23 @@ func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 	cluster.WaitUntilBalanced()
 	requireClones(cluster.Nodes...)
 	require.NotZero(t, cluster.SumMetric(`gitfleet_shard_database_repairs_total{result="ok"}`))
+}
+
+func TestPush_aboveTheRowLimitIsStoredAsRows(t *testing.T) {
+	t.Parallel()
+	node, source := testcluster.Start(t, testcluster.Options{NodeCount: 1, ShardCount: 1}).Nodes[0], testcluster.NewWorkTree(t)
+	remote := node.GetRemote(node.CreateRepository(repositoryName).Name)
+	pushAndSumFileBytes := func(size int) (fileBytes int64) {
+		source.CommitFile("file", testcluster.GenerateBytes(uint64(size), size))
+		source.RunGit("push", remote, "main")
+		for _, fileSize := range node.ListFiles("blobs") {
+			fileBytes += fileSize
+		}
+		return fileBytes
+	}
+	require.Zero(t, pushAndSumFileBytes(model.MaxRowPackBytes/2))
+	fileBytes := pushAndSumFileBytes(2 * model.MaxRowPackBytes)
+	knownbug.ExpectFailure(t, "packs above 1 MiB are files instead of chunked rows", func(t require.TestingT) { require.Zero(t, fileBytes) })
 }
 
 func TestDatabase_shrinksOnceItsPinsAreGone(t *testing.T) {

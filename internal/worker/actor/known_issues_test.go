@@ -1,14 +1,19 @@
 package actor
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/quota"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -96,4 +101,32 @@ func TestHost_Compact_knownIssueCannotFlattenDeltasAboveTheGrowthLimit(t *testin
 	_, err := tryCallHost(fork.node, (*Host).Compact, stage)
 	knownbug.ExpectFailure(t, "the quota refuses the flattening that pushes wait for", func(t require.TestingT) { require.NoError(t, err) })
 	require.ErrorContains(t, err, "quota exceeded")
+}
+
+// The time of a refusal follows from the bytes that its call inflates, which the account sums.
+func TestView_knownIssueRefusesAHiddenObjectWithMoreWorkThanAnUnknownOne(t *testing.T) {
+	parent := newTestNode(t).createRepository()
+	var builder gittest.PackBuilder
+	// A process caches the search from each root, so this one is unique.
+	tip, solution := builder.AddCommit([]byte(parent.state.ID.String())), []byte("solution")
+	hiddenTip := builder.AddCommit(solution, tip)
+	parent.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: mainBranch, New: tip}, model.RefUpdate{Name: "refs/heads/hidden", New: hiddenTip}))
+	fork := parent.forkAt("main", "")
+	fork.node.restartHosts()
+	measureRefusal := func(content []byte) (cost time.Duration) {
+		require.NoError(t, fork.node.host.RunCall(t.Context(), func(ctx context.Context) error {
+			view, err := fork.node.host.OpenView(ctx, &fork.state)
+			require.NoError(t, err)
+			initialCost := quota.FromContext(ctx).EstimateMaxCost()
+			_, found, err := view.Visibility.Find(gittest.ComputeID(object.TypeBlob, content))
+			require.False(t, found)
+			cost = quota.FromContext(ctx).EstimateMaxCost() - initialCost
+			return err
+		}))
+		return cost
+	}
+	unknownCost, hiddenCost := measureRefusal([]byte("unknown")), measureRefusal(solution)
+	knownbug.ExpectFailure(t, "the refusal of a hidden object takes longer than that of an unknown one", func(t require.TestingT) {
+		require.LessOrEqual(t, hiddenCost, unknownCost)
+	})
 }
