@@ -30,5 +30,10 @@ keeps those. Without an answer no layer counts as expired. That costs one call f
 A model-written upgrade test found that before the rise the owner skipped those calls but still expired the layers, and so removed such a commit. Until the rise, no layer now
 expires if a recent one follows it. A purged ancestor can therefore stay until `gitfleet repo gc` runs on its fork at version 4. The test is `TestUpgrade_forkKeepsTheCommitThatItsPurgedParentNamedAgain`.
 
-Open: an ancestor that a flattening or a collection has removed from the lineage is not asked, and a purged one knows only its retained events. The copying effect would have to store
-those targets with their times. Protecting all older layers instead would never free a chain. The test is `TestHost_Compact_knownIssueForgetsWhatAFlattenedAncestorNamedAgain`.
+The calls missed an ancestor that a flattening or a collection had removed from the lineage, and a purged one whose events had expired. The effect that shortens a lineage now
+adds to the repository's record those former targets of the removed ancestors that the kept layers store. The others are in the copy, which is recent itself. The list needs no
+times, because it expires with the layer that has it. Protecting all older layers instead would never free a chain.
+
+A list is unknown if an ancestor gave no answer, lacks an event since its first rewind, or has too many targets, and after a flattening for the size of the refs. No layer
+then counts as expired while that one is recent. Cost: such garbage stays longer, a record grows by up to 256 ids, and each flattening makes one call for each recent ancestor.
+The tests are `TestSetInheritedRetention_listsWhatAFlattenedAncestorDropped`, `TestHost_Compact_keepsWhatACopiedAncestorNamedAgain` and `TestHost_Compact_keepsOldGarbageIfAnEventOfARecentAncestorHasExpired`.

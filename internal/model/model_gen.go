@@ -211,8 +211,8 @@ func (z Attributions) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.SizeBytes == 0 {
 		zb0001Len--
@@ -246,21 +246,25 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.ForkPoint == nil {
+	if z.CopiedTargets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.HasRewind == false {
+	if z.ForkPoint == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.MayLeaveGarbage == false {
+	if z.HasRewind == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Collection == nil {
+	if z.MayLeaveGarbage == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.Collection == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -329,6 +333,49 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.HasSeparateRefCredit)
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "T"
+			o = append(o, 0xa1, 0x54)
+			if z.CopiedTargets == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// check for omitted fields
+				zb0002Len := uint32(2)
+				var zb0002Mask uint8 /* 2 bits */
+				_ = zb0002Mask
+				if z.CopiedTargets.IDs == nil {
+					zb0002Len--
+					zb0002Mask |= 0x1
+				}
+				if z.CopiedTargets.IsUnknown == false {
+					zb0002Len--
+					zb0002Mask |= 0x2
+				}
+				// variable map header, size zb0002Len
+				o = append(o, 0x80|uint8(zb0002Len))
+
+				// skip if no fields are to be emitted
+				if zb0002Len != 0 {
+					if (zb0002Mask & 0x1) == 0 { // if not omitted
+						// string "i"
+						o = append(o, 0xa1, 0x69)
+						o = msgp.AppendArrayHeader(o, uint32(len(z.CopiedTargets.IDs)))
+						for za0004 := range z.CopiedTargets.IDs {
+							o, err = z.CopiedTargets.IDs[za0004].MarshalMsg(o)
+							if err != nil {
+								err = msgp.WrapError(err, "CopiedTargets", "IDs", za0004)
+								return
+							}
+						}
+					}
+					if (zb0002Mask & 0x2) == 0 { // if not omitted
+						// string "u"
+						o = append(o, 0xa1, 0x75)
+						o = msgp.AppendBool(o, z.CopiedTargets.IsUnknown)
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "F"
 			o = append(o, 0xa1, 0x46)
 			if z.ForkPoint == nil {
@@ -341,42 +388,42 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "R"
 			o = append(o, 0xa1, 0x52)
 			o = msgp.AppendBool(o, z.HasRewind)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendBool(o, z.MayLeaveGarbage)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			if z.Collection == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0002Len := uint32(3)
-				var zb0002Mask uint8 /* 3 bits */
-				_ = zb0002Mask
+				zb0003Len := uint32(3)
+				var zb0003Mask uint8 /* 3 bits */
+				_ = zb0003Mask
 				if z.Collection.IsImmediate == false {
-					zb0002Len--
-					zb0002Mask |= 0x4
+					zb0003Len--
+					zb0003Mask |= 0x4
 				}
-				// variable map header, size zb0002Len
-				o = append(o, 0x80|uint8(zb0002Len))
+				// variable map header, size zb0003Len
+				o = append(o, 0x80|uint8(zb0003Len))
 
 				// skip if no fields are to be emitted
-				if zb0002Len != 0 {
+				if zb0003Len != 0 {
 					// string "s"
 					o = append(o, 0xa1, 0x73)
 					o = msgp.AppendUint64(o, z.Collection.FirstSeq)
 					// string "y"
 					o = append(o, 0xa1, 0x79)
 					o = msgp.AppendInt64(o, z.Collection.InheritedBytes)
-					if (zb0002Mask & 0x4) == 0 { // if not omitted
+					if (zb0003Mask & 0x4) == 0 { // if not omitted
 						// string "n"
 						o = append(o, 0xa1, 0x6e)
 						o = msgp.AppendBool(o, z.Collection.IsImmediate)
@@ -497,6 +544,65 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasSeparateRefCredit")
 				return
 			}
+		case "T":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CopiedTargets = nil
+			} else {
+				if z.CopiedTargets == nil {
+					z.CopiedTargets = new(TargetList)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopiedTargets")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CopiedTargets")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "i":
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CopiedTargets", "IDs")
+							return
+						}
+						if cap(z.CopiedTargets.IDs) >= int(zb0005) {
+							z.CopiedTargets.IDs = (z.CopiedTargets.IDs)[:zb0005]
+						} else {
+							z.CopiedTargets.IDs = make([]object.ID, zb0005)
+						}
+						for za0004 := range z.CopiedTargets.IDs {
+							bts, err = z.CopiedTargets.IDs[za0004].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "CopiedTargets", "IDs", za0004)
+								return
+							}
+						}
+					case "u":
+						z.CopiedTargets.IsUnknown, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CopiedTargets", "IsUnknown")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CopiedTargets")
+							return
+						}
+					}
+				}
+			}
 		case "F":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -537,14 +643,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Collection == nil {
 					z.Collection = new(CollectionChange)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Collection")
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Collection")
@@ -603,6 +709,16 @@ func (z *Change) Msgsize() (s int) {
 		s += z.Lineage.Msgsize()
 	}
 	s += 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.BoolSize + 2
+	if z.CopiedTargets == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + msgp.ArrayHeaderSize
+		for za0004 := range z.CopiedTargets.IDs {
+			s += z.CopiedTargets.IDs[za0004].Msgsize()
+		}
+		s += 2 + msgp.BoolSize
+	}
+	s += 2
 	if z.ForkPoint == nil {
 		s += msgp.NilSize
 	} else {
@@ -4239,8 +4355,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -4310,41 +4426,45 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.LostLayer == nil {
+	if z.CopiedTargets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.CreatedBy.IsZero() {
+	if z.LostLayer == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.ReadRepos == nil {
+	if z.CreatedBy.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.TokenKeyID == 0 {
+	if z.ReadRepos == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.IsSelfProtected == false {
+	if z.TokenKeyID == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.SelfProtections == 0 {
+	if z.IsSelfProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.EventlessCount == 0 {
+	if z.SelfProtections == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.DeletedIndex == 0 {
+	if z.EventlessCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Origin == nil {
+	if z.DeletedIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
+	}
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4472,6 +4592,49 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.HasSeparateRefCredit)
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "CT"
+			o = append(o, 0xa2, 0x43, 0x54)
+			if z.CopiedTargets == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// check for omitted fields
+				zb0003Len := uint32(2)
+				var zb0003Mask uint8 /* 2 bits */
+				_ = zb0003Mask
+				if z.CopiedTargets.IDs == nil {
+					zb0003Len--
+					zb0003Mask |= 0x1
+				}
+				if z.CopiedTargets.IsUnknown == false {
+					zb0003Len--
+					zb0003Mask |= 0x2
+				}
+				// variable map header, size zb0003Len
+				o = append(o, 0x80|uint8(zb0003Len))
+
+				// skip if no fields are to be emitted
+				if zb0003Len != 0 {
+					if (zb0003Mask & 0x1) == 0 { // if not omitted
+						// string "i"
+						o = append(o, 0xa1, 0x69)
+						o = msgp.AppendArrayHeader(o, uint32(len(z.CopiedTargets.IDs)))
+						for za0005 := range z.CopiedTargets.IDs {
+							o, err = z.CopiedTargets.IDs[za0005].MarshalMsg(o)
+							if err != nil {
+								err = msgp.WrapError(err, "CopiedTargets", "IDs", za0005)
+								return
+							}
+						}
+					}
+					if (zb0003Mask & 0x2) == 0 { // if not omitted
+						// string "u"
+						o = append(o, 0xa1, 0x75)
+						o = msgp.AppendBool(o, z.CopiedTargets.IsUnknown)
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "X"
 			o = append(o, 0xa1, 0x58)
 			if z.LostLayer == nil {
@@ -4484,45 +4647,45 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "I"
 			o = append(o, 0xa1, 0x49)
 			o = msgp.AppendBytes(o, (z.CreatedBy)[:])
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
-			for za0006 := range z.ReadRepos {
-				o = msgp.AppendBytes(o, (z.ReadRepos[za0006])[:])
+			for za0007 := range z.ReadRepos {
+				o = msgp.AppendBytes(o, (z.ReadRepos[za0007])[:])
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "TK"
 			o = append(o, 0xa2, 0x54, 0x4b)
 			o = msgp.AppendUint32(o, z.TokenKeyID)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.IsSelfProtected)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "SP"
 			o = append(o, 0xa2, 0x53, 0x50)
 			o = msgp.AppendUint8(o, uint8(z.SelfProtections))
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "EC"
 			o = append(o, 0xa2, 0x45, 0x43)
 			o = msgp.AppendUint64(o, z.EventlessCount)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "O"
 			o = append(o, 0xa1, 0x4f)
 			if z.Origin == nil {
@@ -4759,6 +4922,65 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasSeparateRefCredit")
 				return
 			}
+		case "CT":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CopiedTargets = nil
+			} else {
+				if z.CopiedTargets == nil {
+					z.CopiedTargets = new(TargetList)
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopiedTargets")
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CopiedTargets")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "i":
+						var zb0007 uint32
+						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CopiedTargets", "IDs")
+							return
+						}
+						if cap(z.CopiedTargets.IDs) >= int(zb0007) {
+							z.CopiedTargets.IDs = (z.CopiedTargets.IDs)[:zb0007]
+						} else {
+							z.CopiedTargets.IDs = make([]object.ID, zb0007)
+						}
+						for za0005 := range z.CopiedTargets.IDs {
+							bts, err = z.CopiedTargets.IDs[za0005].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "CopiedTargets", "IDs", za0005)
+								return
+							}
+						}
+					case "u":
+						z.CopiedTargets.IsUnknown, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CopiedTargets", "IsUnknown")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CopiedTargets")
+							return
+						}
+					}
+				}
+			}
 		case "X":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4783,21 +5005,21 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "G":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ReadRepos")
 				return
 			}
-			if cap(z.ReadRepos) >= int(zb0006) {
-				z.ReadRepos = (z.ReadRepos)[:zb0006]
+			if cap(z.ReadRepos) >= int(zb0008) {
+				z.ReadRepos = (z.ReadRepos)[:zb0008]
 			} else {
-				z.ReadRepos = make([]RepoID, zb0006)
+				z.ReadRepos = make([]RepoID, zb0008)
 			}
-			for za0006 := range z.ReadRepos {
-				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0006])[:])
+			for za0007 := range z.ReadRepos {
+				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0007])[:])
 				if err != nil {
-					err = msgp.WrapError(err, "ReadRepos", za0006)
+					err = msgp.WrapError(err, "ReadRepos", za0007)
 					return
 				}
 			}
@@ -4815,13 +5037,13 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "SP":
 			{
-				var zb0007 uint8
-				zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+				var zb0009 uint8
+				zb0009, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SelfProtections")
 					return
 				}
-				z.SelfProtections = Protections(zb0007)
+				z.SelfProtections = Protections(zb0009)
 			}
 		case "EC":
 			z.EventlessCount, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4876,7 +5098,17 @@ func (z *Repository) Msgsize() (s int) {
 	for za0004 := range z.Labels {
 		s += msgp.StringPrefixSize + len(z.Labels[za0004])
 	}
-	s += 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 3 + msgp.BoolSize + 2
+	s += 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 3 + msgp.BoolSize + 3
+	if z.CopiedTargets == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + msgp.ArrayHeaderSize
+		for za0005 := range z.CopiedTargets.IDs {
+			s += z.CopiedTargets.IDs[za0005].Msgsize()
+		}
+		s += 2 + msgp.BoolSize
+	}
+	s += 2
 	if z.LostLayer == nil {
 		s += msgp.NilSize
 	} else {
@@ -5218,6 +5450,112 @@ func (z *Strategy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Strategy) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TargetList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.IDs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.IsUnknown == false {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "i"
+			o = append(o, 0xa1, 0x69)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
+			for za0001 := range z.IDs {
+				o, err = z.IDs[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "IDs", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "u"
+			o = append(o, 0xa1, 0x75)
+			o = msgp.AppendBool(o, z.IsUnknown)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TargetList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "i":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IDs")
+				return
+			}
+			if cap(z.IDs) >= int(zb0002) {
+				z.IDs = (z.IDs)[:zb0002]
+			} else {
+				z.IDs = make([]object.ID, zb0002)
+			}
+			for za0001 := range z.IDs {
+				bts, err = z.IDs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IDs", za0001)
+					return
+				}
+			}
+		case "u":
+			z.IsUnknown, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsUnknown")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TargetList) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.IDs {
+		s += z.IDs[za0001].Msgsize()
+	}
+	s += 2 + msgp.BoolSize
 	return
 }
 

@@ -136,6 +136,8 @@ type Repository struct {
 	CopiedRefBytes int64 `msg:"R,omitempty"`
 	// HasSeparateRefCredit is set if CopiedBytes is known to include no refs.
 	HasSeparateRefCredit bool `msg:"SR,omitempty"`
+	// CopiedTargets is the union of those of each Change.
+	CopiedTargets *TargetList `msg:"CT,omitempty"`
 	// LostLayer is an inherited layer that a forced recovery has dropped. It needs cluster version 4.
 	LostLayer *Snapshot `msg:"X,omitempty"`
 	// CreatedBy is the token that created the repository. It is zero for the admin token, and before cluster version 3.
@@ -200,6 +202,8 @@ type Change struct {
 	CopiedRefBytes int64 `msg:"C,omitempty"`
 	// HasSeparateRefCredit is set, from cluster version 4, by every effect that may copy refs.
 	HasSeparateRefCredit bool `msg:"S,omitempty"`
+	// CopiedTargets, from cluster version 4, lists the former targets of the ancestors that leave the lineage, if the kept ones store them.
+	CopiedTargets *TargetList `msg:"T,omitempty"`
 	// ForkPoint sets RepoState.ForkPoint if it is not nil.
 	ForkPoint *object.ID `msg:"F,omitempty"`
 	// HasRewind is set, from cluster version 3, if the effect deletes a ref or makes a forced update.

@@ -118,6 +118,9 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 	}
 	repository.CopiedBytes += change.CopiedBytes
 	repository.CopiedRefBytes += change.CopiedRefBytes
+	if change.CopiedTargets != nil {
+		repository.CopiedTargets = model.MergeTargetLists(model.MaxCopiedTargets, repository.CopiedTargets, change.CopiedTargets)
+	}
 	assignIfSet(&state.Lineage, change.Lineage)
 	repository.InheritedBytes = max(repository.InheritedBytes, change.InheritedBytes)
 	state.ForkPoint = cmp.Or(change.ForkPoint, state.ForkPoint)

@@ -69,9 +69,7 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) (*actora
 			defer cancel()
 			ancestors, _ := l.describeAncestors(ctx, repository) // One that gives no answer counts as live.
 			request.CollectsAncestors = ancestors.hasDeletedAncestor()
-			if request.CollectsAncestors {
-				l.setInheritedRetention(ctx, request, repository, ancestors, l.readExpiryTime())
-			}
+			l.setInheritedRetention(ctx, request, repository, ancestors, l.readExpiryTime())
 		}
 		return nil
 	})

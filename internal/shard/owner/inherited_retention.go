@@ -1,8 +1,10 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
@@ -11,46 +13,51 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-// maxFormerTargets bounds actorapi.StageRequest.FormerTargets.
-const maxFormerTargets = 100_000
-
-// setInheritedRetention tells a collection of fork which inherited objects have been unreachable since before expiryTime.
-// No layer counts as expired unless the former targets of all later ones are known.
+// setInheritedRetention tells a collection or flattening of fork which inherited objects have been unreachable since before expiryTime.
 func (l leader) setInheritedRetention(ctx context.Context, request *actorapi.StageRequest, fork *model.Repository, ancestors ancestorStates, expiryTime int64) {
 	lineage, expiredCount := &fork.State.Lineage, ancestors.countExpiredLayers(fork, expiryTime)
-	if expiredCount > lineage.RestrictedCount {
-		for _, recent := range lineage.Ancestors[expiredCount:] {
-			if request.ClusterVersion < model.ClusterVersion4 {
-				return
-			}
-			targets, err := router.Call(ctx, l.service.router, listFormerTargetsMethod, &checkLayerCall{Layer: recent})
-			if err != nil || len(request.FormerTargets)+len(targets.IDs) > maxFormerTargets {
-				request.FormerTargets = nil
-				return
-			}
-			request.FormerTargets = append(request.FormerTargets, targets.IDs...)
-		}
+	layerCount := len(lineage.Ancestors)
+	if expiredCount < layerCount && request.ClusterVersion < model.ClusterVersion4 {
+		return
 	}
+	request.FormerTargets = make([]*model.TargetList, layerCount+1)
+	if expiredCount < layerCount {
+		request.FormerTargets[layerCount] = fork.CopiedTargets
+	}
+	var calls sync.WaitGroup
+	// While the first unrestricted layer is recent, every object that its refs can have named stays anyway.
+	for index := max(expiredCount, lineage.RestrictedCount+1); index < layerCount; index++ {
+		calls.Go(func() {
+			targets, err := router.Call(ctx, l.service.router, listFormerTargetsMethod, &checkLayerCall{Layer: lineage.Ancestors[index]})
+			if err != nil {
+				targets = &model.TargetList{IsUnknown: true}
+			}
+			request.FormerTargets[index] = targets
+		})
+	}
+	calls.Wait()
 	request.ExpiredLayerCount = expiredCount
 	request.IsRestrictionExpired = ancestors.isRestrictionExpired(lineage, expiredCount, l.service.config.UnreachableRetention.Milliseconds())
 }
 
-// listFormerTargets returns objects that reach whatever the refs of a repository, which may be deleted, had dropped by call.Layer.
-func (l leader) listFormerTargets(ctx context.Context, call *checkLayerCall) (*actorapi.ObjectList, error) {
+// listFormerTargets returns objects that reach whatever the refs of a repository, which may be deleted, had dropped by call.Layer,
+// and its model.Repository.CopiedTargets.
+func (l leader) listFormerTargets(ctx context.Context, call *checkLayerCall) (*model.TargetList, error) {
+	var copied, dropped *model.TargetList
 	var state model.RepoState
 	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
 		repository := c.GetRepository(call.Layer.Repo)
 		if catalog.IsReleased(repository) {
 			return status.Errorf(status.NotFound, "repository %s has no database", call.Layer.Repo)
 		}
-		state = repository.GetActorState()
+		state, copied = repository.GetActorState(), repository.CopiedTargets
 		return nil
 	})
 	state.Seq = min(state.Seq, call.Layer.Seq)
-	if err != nil || state.FirstRewindSeq == 0 || state.FirstRewindSeq > state.Seq {
-		return new(actorapi.ObjectList), err
+	if state.FirstRewindSeq != 0 && state.FirstRewindSeq <= state.Seq && err == nil {
+		dropped, err = callActor(ctx, l, state.ID, actorapi.ListFormerTargets, &actorapi.EventsRequest{Repo: state, AfterSeq: state.FirstRewindSeq - 1})
 	}
-	return callActor(ctx, l, state.ID, actorapi.ListFormerTargets, &actorapi.EventsRequest{Repo: state, AfterSeq: state.FirstRewindSeq - 1})
+	return cmp.Or(model.MergeTargetLists(actorapi.MaxFormerTargets, copied, dropped), new(model.TargetList)), err
 }
 
 // isRestrictionExpired reports whether one of the oldest expiredCount layers was written with the restriction of lineage in place.

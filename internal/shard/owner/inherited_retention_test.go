@@ -30,11 +30,34 @@ func TestSetInheritedRetention_listsWhatAPurgedRecentAncestorDropped(t *testing.
 	}
 	request := buildRequest(t.Context())
 	require.Equal(t, 1, request.ExpiredLayerCount)
-	require.Equal(t, []object.ID{commit}, request.FormerTargets)
+	require.Equal(t, []*model.TargetList{nil, {IDs: []object.ID{commit}}, nil}, request.FormerTargets)
 
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.Zero(t, buildRequest(canceled).ExpiredLayerCount, "the former targets are unknown")
+	require.True(t, buildRequest(canceled).FormerTargets[1].IsUnknown)
+}
+
+func TestSetInheritedRetention_listsWhatAFlattenedAncestorDropped(t *testing.T) {
+	t.Parallel()
+	c := startRoutedCluster(t)
+	newest, commit := c.createWithCommit()
+	var parent shardapi.Target
+	for range actorapi.MaxAncestors + 2 {
+		parent, newest = newest, c.createRepository(shardapi.CreateRequest{Target: c.newTarget(1), Parent: new(newest)})
+		for _, update := range []model.RefUpdate{{Name: "refs/heads/topic", New: commit}, {Name: "refs/heads/topic", Old: commit}} {
+			c.requirePush(&shardapi.PushRequest{Target: newest, Updates: []model.RefUpdate{update}})
+		}
+	}
+	flattened, l := c.findRepository(parent), c.waitForLeader(1)
+	require.Len(t, flattened.State.Lineage.Ancestors, 1)
+	request := &actorapi.StageRequest{ClusterVersion: model.ClusterVersion4}
+	l.setInheritedRetention(t.Context(), request, flattened, nil, 0)
+	// Seq 1 precedes the repository's own deletion.
+	inherited, err := l.listFormerTargets(t.Context(), &checkLayerCall{Layer: model.Snapshot{Repo: flattened.State.ID, Seq: 1}})
+	require.NoError(t, err)
+	for _, targets := range []*model.TargetList{request.FormerTargets[1], inherited} {
+		require.Contains(t, []*model.TargetList{{IDs: []object.ID{commit}}, {IsUnknown: true}}, targets, "the list is unknown if a call of the flattening timed out")
+	}
 }
 
 func TestAncestorStates_isRestrictionExpired_needsAnExpiredDescendantOfTheSource(t *testing.T) {

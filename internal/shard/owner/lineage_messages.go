@@ -19,7 +19,7 @@ var (
 var checkLayerMethod = transport.NewMethod[checkLayerCall, actorapi.Empty](243).WithTimeout(transport.WorkTimeout)
 
 // listFormerTargetsMethod needs cluster version 4.
-var listFormerTargetsMethod = transport.NewMethod[checkLayerCall, actorapi.ObjectList](158).WithTimeout(transport.WorkTimeout)
+var listFormerTargetsMethod = transport.NewMethod[checkLayerCall, model.TargetList](158).WithTimeout(transport.WorkTimeout)
 
 type checkLayerCall struct{ Layer model.Snapshot }
 

@@ -60,6 +60,9 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		Compaction: committed.describeOwnPacks(max(plan.FirstPack, len(inherited.packs)), len(store.ListPacks())),
 		Collection: &collection{OldLineage: inherited.lineage, NewLineage: plan.Lineage, Seq: stage.Repo.Seq, IsImmediate: request.IsImmediate},
 	}
+	if plan.Lineage != nil && !request.IsImmediate && !request.HasExpiredMark {
+		work.Compaction.CopiedTargets = committed.selectCopiedTargets(stage, *plan.Lineage)
+	}
 	if forkPoint := stage.Repo.ForkPoint; forkPoint != nil && request.IsImmediate {
 		if work.Collection.ForkPoint, err = plan.FindKeptAncestor(ctx, store, *forkPoint); err != nil {
 			return nil, err
@@ -202,6 +205,7 @@ func (d *effectBuilder) addCollection(ctx context.Context, work *pendingPack) er
 		collected.addPack(work.Pack, ordinal)
 	}
 	collected.change.CopiedBytes, collected.change.ForkPoint = work.Collection.CopiedBytes, work.Collection.ForkPoint
+	collected.change.CopiedTargets = work.Compaction.CopiedTargets
 	if lineage := work.Collection.NewLineage; lineage != nil {
 		if err := collected.replaceLineage(ctx, *lineage); err != nil {
 			return err

@@ -69,6 +69,9 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 			return response, err
 		}
 	}
+	if input.AncestorCount > 0 {
+		input.CopiedTargets = committed.selectCopiedTargets(request, flattenLineage(committed.inherited.lineage, input.KeptAncestorCount))
+	}
 	work := &pendingPack{Compaction: input, CollectedSeq: request.Repo.Collected.End}
 	if first == end {
 		return newStageResponse(work), nil
@@ -230,6 +233,7 @@ func (d *effectBuilder) addCompaction(ctx context.Context, input *compaction, me
 				d.change.CopiedBytes = merged.GetSize()
 			}
 		}
+		d.change.CopiedTargets = input.CopiedTargets
 		return cmp.Or(d.replaceLineage(ctx, lineage), d.reloadStore(ctx))
 	}
 	replaced, isCurrent := d.retirePacks(input)

@@ -162,6 +162,7 @@ type testRepository struct {
 	pinnedSeqs             []uint64
 	sizeBytes, copiedBytes int64
 	garbageMark            *model.GarbageMark
+	copiedTargets          *model.TargetList
 	// loggedRows holds the row extents of the effects after checkpointSeq, by seq.
 	loggedRows map[uint64][][]byte
 }
@@ -206,6 +207,7 @@ func (r *testRepository) commitEffect(effect []byte, change model.Change) {
 	}
 	r.state.ForkPoint = cmp.Or(change.ForkPoint, r.state.ForkPoint)
 	r.sizeBytes, r.copiedBytes = change.SizeBytes, r.copiedBytes+change.CopiedBytes
+	r.copiedTargets = model.MergeTargetLists(model.MaxCopiedTargets, r.copiedTargets, change.CopiedTargets)
 	if change.Lineage != nil {
 		r.state.Lineage = *change.Lineage
 	}

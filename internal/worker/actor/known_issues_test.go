@@ -67,26 +67,6 @@ func TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs(t *testi
 	})
 }
 
-func TestHost_Compact_knownIssueForgetsWhatAFlattenedAncestorNamedAgain(t *testing.T) {
-	r, garbage := forkAndRenewGarbage(t)
-	ancestors := map[model.RepoID]*testRepository{}
-	for range actorapi.MaxAncestors {
-		r.pushCommit(mainBranch)
-		ancestors[r.state.ID] = r
-		r = r.fork()
-	}
-	r.compact()
-	fork := r.fork()
-	ancestors[r.state.ID] = r
-	var recent []*testRepository
-	for _, snapshot := range fork.state.Lineage.Ancestors[1:] {
-		recent = append(recent, ancestors[snapshot.Repo])
-	}
-	fork.absorbAncestors(1, recent...)
-	isKept := hasObject(fork.openView(), garbage)
-	knownbug.ExpectFailure(t, "a flattening ends the renewed retention of an old commit", func(t require.TestingT) { require.True(t, isKept) })
-}
-
 func TestHost_Compact_knownIssueCannotFlattenDeltasAboveTheGrowthLimit(t *testing.T) {
 	defaultGrowthBytes := maxInheritedGrowthBytes
 	t.Cleanup(func() { maxInheritedGrowthBytes = defaultGrowthBytes })

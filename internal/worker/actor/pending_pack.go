@@ -45,6 +45,8 @@ type compaction struct {
 	KeptAncestorCount int
 	// IsPartial is set if the flattening only copies some of the refs, and keeps the lineage.
 	IsPartial bool
+	// CopiedTargets is that of model.Change.
+	CopiedTargets *model.TargetList `msg:",omitempty"`
 }
 
 // collection describes what a garbage collection changes besides the own packs.

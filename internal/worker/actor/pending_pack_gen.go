@@ -173,25 +173,51 @@ func (z *collection) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *compaction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "FirstOrdinal"
-	o = append(o, 0x86, 0xac, 0x46, 0x69, 0x72, 0x73, 0x74, 0x4f, 0x72, 0x64, 0x69, 0x6e, 0x61, 0x6c)
-	o = msgp.AppendInt64(o, z.FirstOrdinal)
-	// string "PackCount"
-	o = append(o, 0xa9, 0x50, 0x61, 0x63, 0x6b, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.PackCount)
-	// string "KeyDigest"
-	o = append(o, 0xa9, 0x4b, 0x65, 0x79, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
-	o = msgp.AppendUint64(o, z.KeyDigest)
-	// string "AncestorCount"
-	o = append(o, 0xad, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.AncestorCount)
-	// string "KeptAncestorCount"
-	o = append(o, 0xb1, 0x4b, 0x65, 0x70, 0x74, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.KeptAncestorCount)
-	// string "IsPartial"
-	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
-	o = msgp.AppendBool(o, z.IsPartial)
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.CopiedTargets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "FirstOrdinal"
+		o = append(o, 0xac, 0x46, 0x69, 0x72, 0x73, 0x74, 0x4f, 0x72, 0x64, 0x69, 0x6e, 0x61, 0x6c)
+		o = msgp.AppendInt64(o, z.FirstOrdinal)
+		// string "PackCount"
+		o = append(o, 0xa9, 0x50, 0x61, 0x63, 0x6b, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.PackCount)
+		// string "KeyDigest"
+		o = append(o, 0xa9, 0x4b, 0x65, 0x79, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
+		o = msgp.AppendUint64(o, z.KeyDigest)
+		// string "AncestorCount"
+		o = append(o, 0xad, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.AncestorCount)
+		// string "KeptAncestorCount"
+		o = append(o, 0xb1, 0x4b, 0x65, 0x70, 0x74, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.KeptAncestorCount)
+		// string "IsPartial"
+		o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
+		o = msgp.AppendBool(o, z.IsPartial)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "CopiedTargets"
+			o = append(o, 0xad, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74, 0x73)
+			if z.CopiedTargets == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.CopiedTargets.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CopiedTargets")
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -249,6 +275,23 @@ func (z *compaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsPartial")
 				return
 			}
+		case "CopiedTargets":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CopiedTargets = nil
+			} else {
+				if z.CopiedTargets == nil {
+					z.CopiedTargets = new(model.TargetList)
+				}
+				bts, err = z.CopiedTargets.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopiedTargets")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -263,7 +306,12 @@ func (z *compaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *compaction) Msgsize() (s int) {
-	s = 1 + 13 + msgp.Int64Size + 10 + msgp.IntSize + 10 + msgp.Uint64Size + 14 + msgp.IntSize + 18 + msgp.IntSize + 10 + msgp.BoolSize
+	s = 1 + 13 + msgp.Int64Size + 10 + msgp.IntSize + 10 + msgp.Uint64Size + 14 + msgp.IntSize + 18 + msgp.IntSize + 10 + msgp.BoolSize + 14
+	if z.CopiedTargets == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CopiedTargets.Msgsize()
+	}
 	return
 }
 

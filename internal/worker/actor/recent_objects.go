@@ -3,6 +3,7 @@ package actor
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"gitfleet/internal/git/object"
@@ -45,7 +46,10 @@ func (h *Host) protectRecentObjects(ctx context.Context, input *housekeeping.Col
 	if root := inherited.lineage.Root; root != nil && !stage.IsRestrictionExpired {
 		input.Roots = append(input.Roots, *root)
 	}
-	input.Roots = append(input.Roots, stage.FormerTargets...)
+	if targets := model.MergeTargetLists(math.MaxInt, stage.FormerTargets...); targets != nil {
+		input.Roots = append(input.Roots, targets.IDs...)
+		hasAllEvents = hasAllEvents && !targets.IsUnknown
+	}
 	if !hasAllEvents {
 		return h.protectRecentLayers(ctx, input, inherited, 0)
 	}
@@ -76,11 +80,32 @@ func (h *Host) protectRecentLayers(ctx context.Context, input *housekeeping.Coll
 	return err
 }
 
+// selectCopiedTargets returns the model.Change.CopiedTargets of an effect after which v inherits only lineage.
+// The other former targets are among the copied objects, whose retention starts again.
+func (v *version) selectCopiedTargets(stage *actorapi.StageRequest, lineage model.Lineage) *model.TargetList {
+	keptCount := len(lineage.Ancestors)
+	if stage.ClusterVersion < model.ClusterVersion4 || keptCount == lineage.RestrictedCount {
+		return nil
+	}
+	if len(stage.FormerTargets) == 0 {
+		return &model.TargetList{IsUnknown: true}
+	}
+	targets := model.MergeTargetLists(math.MaxInt, stage.FormerTargets[keptCount:len(v.inherited.layers)]...)
+	if targets != nil {
+		keptPackCount := v.inherited.countPacks(keptCount)
+		targets.IDs = slices.DeleteFunc(targets.IDs, func(id object.ID) bool {
+			oldest, found := v.store.Find(id)
+			return !found || oldest.Pack >= keptPackCount
+		})
+	}
+	return model.MergeTargetLists(model.MaxCopiedTargets, targets)
+}
+
 // ListFormerTargets implements actorapi.ListFormerTargets.
-func (h *Host) ListFormerTargets(ctx context.Context, request *actorapi.EventsRequest) (*actorapi.ObjectList, error) {
-	ids, _, err := h.listFormerTargets(ctx, &request.Repo, request.AfterSeq)
-	slices.SortFunc(ids, object.ID.Compare)
-	return &actorapi.ObjectList{IDs: slices.Compact(ids)}, err
+func (h *Host) ListFormerTargets(ctx context.Context, request *actorapi.EventsRequest) (*model.TargetList, error) {
+	ids, hasAllEvents, err := h.listFormerTargets(ctx, &request.Repo, request.AfterSeq)
+	targets := model.MergeTargetLists(actorapi.MaxFormerTargets, &model.TargetList{IDs: ids, IsUnknown: !hasAllEvents})
+	return cmp.Or(targets, new(model.TargetList)), err
 }
 
 // listFormerTargets returns objects that reach whatever a ref has left after seq. Unless hasAllEvents is set, that

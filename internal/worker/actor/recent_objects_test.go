@@ -28,12 +28,22 @@ func (r *testRepository) pushRandomCommit(name string, size int, parents ...obje
 	return id
 }
 
-// absorbAncestors runs the collection that follows the purge of all ancestors. It gets the former targets of recentAncestors.
-func (r *testRepository) absorbAncestors(expiredLayerCount int, recentAncestors ...*testRepository) {
-	stage := r.newStageRequest()
-	for _, ancestor := range recentAncestors {
-		stage.FormerTargets = append(stage.FormerTargets, callHost(r.node, (*Host).ListFormerTargets, &actorapi.EventsRequest{Repo: ancestor.state}).IDs...)
+// newRequestWithTargets returns a stage request with the former targets of all ancestors but the first and the expired ones.
+func (r *testRepository) newRequestWithTargets(expiredLayerCount int) *actorapi.StageRequest {
+	stage, ancestors := r.newStageRequest(), r.state.Lineage.Ancestors
+	stage.FormerTargets = append(make([]*model.TargetList, len(ancestors)), r.copiedTargets)
+	for index := max(expiredLayerCount, 1); index < len(ancestors); index++ {
+		found, _ := r.node.repositories.Load(ancestors[index].Repo)
+		ancestor := found.(*testRepository)
+		dropped := callHost(r.node, (*Host).ListFormerTargets, &actorapi.EventsRequest{Repo: ancestor.state})
+		stage.FormerTargets[index] = model.MergeTargetLists(actorapi.MaxFormerTargets, dropped, ancestor.copiedTargets)
 	}
+	return stage
+}
+
+// absorbAncestors runs the collection that follows the purge of all ancestors.
+func (r *testRepository) absorbAncestors(expiredLayerCount int) {
+	stage := r.newRequestWithTargets(expiredLayerCount)
 	stage.ExpiredLayerCount = expiredLayerCount
 	stage.Collection = &actorapi.CollectionRequest{DependentCounts: slices.Repeat([]int{1}, len(r.state.Lineage.Ancestors))}
 	r.push(r.stageRequest(stage))
@@ -330,7 +340,54 @@ func forkAndRenewGarbage(t *testing.T) (child *testRepository, garbage object.ID
 func TestHost_Compact_keepsWhatARecentAncestorNamedAgain(t *testing.T) {
 	child, garbage := forkAndRenewGarbage(t)
 	fork := child.fork()
-	fork.absorbAncestors(1, child)
+	fork.absorbAncestors(1)
+	require.True(t, hasObject(fork.openView(), garbage))
+}
+
+func TestHost_Compact_keepsWhatACopiedAncestorNamedAgain(t *testing.T) {
+	for name, configure := range map[string]func(*actorapi.StageRequest){
+		"flattening":            func(*actorapi.StageRequest) {},
+		"collecting flattening": func(stage *actorapi.StageRequest) { stage.CollectsAncestors, stage.ExpiredLayerCount = true, 2 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const topicBranch = "refs/heads/topic"
+			r := newTestNode(t).createRepository()
+			expired, renewed := r.pushRandomCommit(topicBranch, 400<<10), r.pushRandomCommit(topicBranch, 10)
+			r.deleteRef(topicBranch, renewed)
+			r = r.fork()
+			r.deleteRef(topicBranch, r.pushCommit(topicBranch))
+			r = r.fork()
+			r.pushAccepted(newMutation(nil, model.RefUpdate{Name: topicBranch, New: renewed}))
+			r.deleteRef(topicBranch, renewed)
+			for range 2 {
+				for len(r.state.Lineage.Ancestors) <= actorapi.MaxAncestors {
+					r.pushCommit(mainBranch)
+					r = r.fork()
+				}
+				stage := r.newRequestWithTargets(0)
+				configure(stage)
+				require.Len(t, r.push(r.stageRequest(stage)).Change.Lineage.Ancestors, 1)
+			}
+			for _, collected := range []*testRepository{r.fork(), r} {
+				collected.absorbAncestors(1)
+				require.True(t, hasObject(collected.openView(), renewed))
+				require.False(t, hasObject(collected.openView(), expired))
+				collected.push(collected.stageImmediateCollection())
+				require.False(t, hasObject(collected.openView(), renewed))
+			}
+		})
+	}
+}
+
+func TestHost_Compact_keepsOldGarbageIfAnEventOfARecentAncestorHasExpired(t *testing.T) {
+	child, garbage := forkAndRenewGarbage(t)
+	tip := child.pushCommit(mainBranch)
+	for _, update := range []model.RefUpdate{{New: tip}, {Old: tip}} {
+		child.pushAccepted(newMutation(nil, newBranchUpdates(longBranchPrefix, 4500, update)...))
+	}
+	child.checkpoint()
+	fork := child.fork()
+	fork.absorbAncestors(1)
 	require.True(t, hasObject(fork.openView(), garbage))
 }
 

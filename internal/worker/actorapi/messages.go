@@ -156,8 +156,8 @@ type StageRequest struct {
 	HasSeparateRefCredit bool
 	// ExpiredLayerCount is the number of oldest ancestors whose layers were inherited before the retention of unreachable objects began.
 	ExpiredLayerCount int
-	// FormerTargets lists what the refs of the later ancestors have named, which renews the retention of an old object.
-	FormerTargets []object.ID `msg:",omitempty"`
+	// FormerTargets has the recent former targets of each ancestor, and then model.Repository.CopiedTargets. If it is empty, all are unknown.
+	FormerTargets []*model.TargetList `msg:",omitempty"`
 	// IsRestrictionExpired is set if Lineage.Root is known to be as old as the expired layers.
 	IsRestrictionExpired bool
 	// IsMajor makes Compact merge older, larger packs instead of flattening or merging the newest ones.
@@ -188,10 +188,8 @@ type CollectionRequest struct {
 	PinnedSeqs []uint64
 }
 
-// ObjectList has distinct ids.
-type ObjectList struct {
-	IDs []object.ID
-}
+// MaxFormerTargets bounds an element of StageRequest.FormerTargets.
+const MaxFormerTargets = 10_000
 
 // OrdinalResponse is the ordinal after those of a repository's packs.
 type OrdinalResponse struct{ Ordinal int64 }

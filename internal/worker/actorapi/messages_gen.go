@@ -2505,81 +2505,6 @@ func (z *Mutation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ObjectList) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "IDs"
-	o = append(o, 0x81, 0xa3, 0x49, 0x44, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
-	for za0001 := range z.IDs {
-		o, err = z.IDs[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "IDs", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ObjectList) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "IDs":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IDs")
-				return
-			}
-			if cap(z.IDs) >= int(zb0002) {
-				z.IDs = (z.IDs)[:zb0002]
-			} else {
-				z.IDs = make([]object.ID, zb0002)
-			}
-			for za0001 := range z.IDs {
-				bts, err = z.IDs[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "IDs", za0001)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ObjectList) Msgsize() (s int) {
-	s = 1 + 4 + msgp.ArrayHeaderSize
-	for za0001 := range z.IDs {
-		s += z.IDs[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z OrdinalResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -3228,10 +3153,14 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xad, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerTargets)))
 			for za0001 := range z.FormerTargets {
-				o, err = z.FormerTargets[za0001].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "FormerTargets", za0001)
-					return
+				if z.FormerTargets[za0001] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.FormerTargets[za0001].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "FormerTargets", za0001)
+						return
+					}
 				}
 			}
 		}
@@ -3373,13 +3302,24 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.FormerTargets) >= int(zb0002) {
 				z.FormerTargets = (z.FormerTargets)[:zb0002]
 			} else {
-				z.FormerTargets = make([]object.ID, zb0002)
+				z.FormerTargets = make([]*model.TargetList, zb0002)
 			}
 			for za0001 := range z.FormerTargets {
-				bts, err = z.FormerTargets[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FormerTargets", za0001)
-					return
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.FormerTargets[za0001] = nil
+				} else {
+					if z.FormerTargets[za0001] == nil {
+						z.FormerTargets[za0001] = new(model.TargetList)
+					}
+					bts, err = z.FormerTargets[za0001].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FormerTargets", za0001)
+						return
+					}
 				}
 			}
 		case "IsRestrictionExpired":
@@ -3486,7 +3426,11 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *StageRequest) Msgsize() (s int) {
 	s = 3 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 10 + msgp.Int64Size + 12 + msgp.Int64Size + 15 + msgp.Int64Size + 9 + msgp.Int64Size + 21 + msgp.BoolSize + 18 + msgp.IntSize + 14 + msgp.ArrayHeaderSize
 	for za0001 := range z.FormerTargets {
-		s += z.FormerTargets[za0001].Msgsize()
+		if z.FormerTargets[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.FormerTargets[za0001].Msgsize()
+		}
 	}
 	s += 21 + msgp.BoolSize + 8 + msgp.BoolSize + 11
 	if z.MinOrdinal == nil {

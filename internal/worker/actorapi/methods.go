@@ -27,8 +27,8 @@ var (
 	Checkpoint = transport.NewMethod[CheckpointRequest, Empty](67).WithTimeout(transport.WorkTimeout)
 	// ReadEvents returns committed ref updates.
 	ReadEvents = transport.NewMethod[EventsRequest, EventsResponse](68).WithTimeout(transport.WorkTimeout)
-	// ListFormerTargets returns the old values of the retained ref updates after AfterSeq. It ignores Limit.
-	ListFormerTargets = transport.NewMethod[EventsRequest, ObjectList](159).WithTimeout(transport.WorkTimeout)
+	// ListFormerTargets returns the old values of the ref updates after AfterSeq, which are unknown if an event has expired. It ignores Limit.
+	ListFormerTargets = transport.NewMethod[EventsRequest, model.TargetList](159).WithTimeout(transport.WorkTimeout)
 	// BuildDerived computes the result of Derive.
 	BuildDerived = transport.NewMethod[DeriveRequest, DeriveResponse](69)
 	// VerifyRefs fails with status.Invalid if a ref of the repository's own layer names an object that no layer has.
