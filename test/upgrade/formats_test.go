@@ -127,7 +127,7 @@ func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *mod
 	s.addIf(len(record.PinnedAncestors) > 0, "pinned ancestors")
 	s.addIf(state.Lineage.RestrictedCount > 0, "restricted lineage")
 	s.addIf(state.Lineage.TagList != nil, "tag list")
-	s.addIf(state.ForkBranch != "", "fork branch")
+	s.addIf(len(state.ForkBranches) > 0, "fork branch")
 	s.addIf(len(state.Collected.Gaps) > 0, "collected gaps")
 	s.addIf(record.EventlessCount > 0, "eventless count")
 	s.addIf(record.TokenKeyID != 0, "token key")
