@@ -21,3 +21,9 @@ The test is `TestHost_Compact_givesNoQuotaCreditForRemovedInheritedObjects`.
 Open: a flattening that expands inherited deltas by more than the 1 GiB fails, and so do the pushes that wait for it. Without the limit, a small push could again fill a disk.
 A fix has to compute new deltas between the remaining objects, which a merge cannot do; that was not built. `TestHost_Compact_knownIssueCannotFlattenDeltasAboveTheGrowthLimit`
 shows it with a limit of 100 KiB.
+
+A fourth found that a cut was priced at the object's uncompressed size. A log file of half the spare quota was never cut, and after 4,300 pushes go-git refused the clone.
+At each 50th delta, a merge now deflates such an object to measure it. Cost: up to 64 MiB of extra compression in a merge. The test is `TestMerge_cutsAChainIfTheCompressedObjectFitsItsLimits`.
+
+Open: a chain still grows if the compressed object exceeds half of the spare quota. A forced cut would exceed the quota or fail the compaction, which blocks pushes.
+The test is `TestMerge_knownIssueKeepsALongChainWithoutSpareQuota`.

@@ -22,6 +22,3 @@ Three cases need a figure that an earlier release did not store. Raising `max_by
 | The credit that 5c1499f gave outlasts the copies | It is one sum for objects and refs | `TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs` |
 | The copies of 679e562 have no credit | Compactions merge them with pushed packs, under the same ordinal | `TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota` |
 | The tags that 5c1499f kept have no credit | They are stored like pushed tags, and the first version and its event are pruned | `TestUpgrade_inheritedTagsDoNotCountAgainstTheQuota` |
-
-A copy of inherited deltas whose bases are hidden has to store them whole. Without a bound one small push could fill the disks, and with any bound some flattening is refused.
-The bound is 1 GiB. The test is `TestHost_Compact_knownIssueCannotFlattenDeltasAboveTheGrowthLimit`.

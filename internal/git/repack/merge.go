@@ -75,6 +75,8 @@ type merger struct {
 	// cutBases has the bases of which one delta is stored whole because of its depth. Those objects have cutBytes.
 	cutBases revwalk.Set
 	cutBytes int64
+	// measuredBytes is the input of fitsCompressed so far.
+	measuredBytes int64
 	// growthBytes is what the whole objects have added, minus the omitted entries.
 	growthBytes int64
 	// inheritedGrowthBytes is the part of Limits.MaxInheritedGrowthBytes in use, which growthBytes excludes.
@@ -262,7 +264,7 @@ func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 	source := m.store.GetEntry(location)
 	entry := pack.Entry{Offset: m.output.offset, Type: source.Type, Size: source.Size, TreeHeight: source.TreeHeight}
 	header := pack.EntryHeader{DataSize: source.DataSize}
-	isCut := hasBase && m.chooseCut(base, source.Size)
+	isCut := hasBase && m.chooseCut(location, base, source.Size)
 	switch {
 	case !hasBase || isCut:
 		header.Kind, header.DataSize = pack.Kind(source.Type), source.Size
@@ -312,10 +314,37 @@ func (m *merger) addGrowth(location odb.Location, addedBytes int64) {
 
 // chooseCut reports whether an object of size bytes is to be stored whole although its delta has base.
 // Of the deltas on one base, only the first is. A chain through one of the others is cut at its next delta.
-func (m *merger) chooseCut(base odb.Location, size int64) bool {
+func (m *merger) chooseCut(location, base odb.Location, size int64) bool {
 	depth := m.getDepth(base)
 	isAffordable := m.cutBytes < maxCutBytes && size <= m.limits.MaxCutBytes-m.cutBytes
+	if !isAffordable && depth >= MaxDepth && depth%MaxDepth == 0 && m.cutBytes < maxCutBytes && !m.cutBases.Contains(base) {
+		isAffordable = m.fitsCompressed(location, size)
+	}
 	return depth >= MaxDepth && isAffordable && m.cutBases.Add(base) || depth >= pack.MaxDeltaDepth
+}
+
+// fitsCompressed reports whether the whole object at location, of size bytes, is known to fit the rest of Limits.MaxCutBytes.
+func (m *merger) fitsCompressed(location odb.Location, size int64) bool {
+	const maxHeaderBytes = 10
+	if m.measuredBytes+size > maxCutBytes {
+		return false
+	}
+	m.measuredBytes += size
+	content, err := m.store.Open(location)
+	if err != nil {
+		return false
+	}
+	defer content.Close()
+	var compressed byteCounter
+	return pack.Deflate(&compressed, content) == nil && int64(compressed)+maxHeaderBytes <= m.limits.MaxCutBytes-m.cutBytes
+}
+
+// byteCounter is an io.Writer that only sums the lengths.
+type byteCounter int64
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	*c += byteCounter(len(data))
+	return len(data), nil
 }
 
 func (m *merger) recordEntry(location odb.Location, entry *pack.Entry) {

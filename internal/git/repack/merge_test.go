@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/repack"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -101,6 +102,10 @@ func TestMerge_omitsHiddenObjectsWithoutCreatingCycles(t *testing.T) {
 func newDeltaFanStore(t *testing.T, blobBytes, depth, leafCount int) (store *odb.Store, objects []gittest.Object) {
 	content := make([]byte, blobBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	return newDeltaFanStoreOfContent(t, content, depth, leafCount)
+}
+
+func newDeltaFanStoreOfContent(t *testing.T, content []byte, depth, leafCount int) (store *odb.Store, objects []gittest.Object) {
 	var builder gittest.PackBuilder
 	builder.AddObject(object.TypeBlob, content)
 	objects = []gittest.Object{gittest.NewBlob(content)}
@@ -125,6 +130,29 @@ func TestMerge_cutsChainsOnlyWithinItsLimits(t *testing.T) {
 
 	store, _ = newDeltaFanStore(t, blobBytes, repack.MaxDepth, 100)
 	require.Less(t, mergePacks(t, store, 0, 1).ListPacks()[0].Index.GetPackSize(), int64(3*blobBytes), "only one delta of a base is cut")
+}
+
+// measureMergedDepth returns the longest delta chain after a merge of the first pack of store with spareBytes of quota.
+func measureMergedDepth(t *testing.T, store *odb.Store, spareBytes int64) (depth int) {
+	var data bytes.Buffer
+	require.NoError(t, repack.Merge(t.Context(), store, 0, 1, repack.Limits{MaxCutBytes: spareBytes / 2, MaxGrowthBytes: spareBytes}, &data, io.Discard))
+	index := gittest.PushPack(t, gittest.NewStore(t, object.SHA1, 0), data.Bytes()).ListPacks()[0].Index
+	for position := range index.Len() {
+		depth = max(depth, index.GetEntry(position).Depth)
+	}
+	return depth
+}
+
+func TestMerge_cutsAChainIfTheCompressedObjectFitsItsLimits(t *testing.T) {
+	store, _ := newDeltaFanStoreOfContent(t, make([]byte, 20_000), 3*repack.MaxDepth, 0)
+	require.Equal(t, repack.MaxDepth, measureMergedDepth(t, store, 4000))
+}
+
+func TestMerge_knownIssueKeepsALongChainWithoutSpareQuota(t *testing.T) {
+	const maxGoGitDepth = 4095
+	store, _ := newDeltaFanStore(t, 100, maxGoGitDepth+1, 0)
+	depth := measureMergedDepth(t, store, 100)
+	knownbug.ExpectFailure(t, "a delta chain near the quota exceeds the limit of go-git", func(t require.TestingT) { require.LessOrEqual(t, depth, maxGoGitDepth) })
 }
 
 func TestRewrite_refusesToExpandDeltasBeyondItsLimit(t *testing.T) {
