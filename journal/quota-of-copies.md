@@ -15,10 +15,9 @@ The test is `TestQuotaGivesNoCreditForRemovedCopiesToAForkWithManyRefs`.
 
 ## Open
 
-Three cases need a figure that an earlier release did not store. Raising `max_bytes` ends each refusal.
+Two cases need a figure that an earlier release did not store.
 
 | Case | Why it cannot be computed | Test |
 |---|---|---|
 | The credit that 5c1499f gave outlasts the copies | It is one sum for objects and refs | `TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs` |
-| The copies of 679e562 have no credit | Compactions merge them with pushed packs, under the same ordinal | `TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota` |
 | The tags that 5c1499f kept have no credit | They are stored like pushed tags, and the first version and its event are pruned | `TestUpgrade_inheritedTagsDoNotCountAgainstTheQuota` |
