@@ -41,7 +41,8 @@ And two of five nodes renewed each other's [key lease](returning-node-accepts-re
 - A starting node without a placement leader asks up to 16 members for their maps. A leader of a dropped shard 0 fetches the later map of a node that reports to it.
 - A node answers clients only after it has exchanged maps with the placement leader, a node that has a lease, or a majority of those members.
 
-**Cost:** A minority without a placement leader whose nodes have all restarted or been paused answers 503, until more nodes start or shard 0 is force-recovered.
+**Cost:** Half of the nodes or fewer, without a placement leader, answer 503 once they have all restarted or been paused, until more nodes start or shard 0 is force-recovered.
+An independent model-run test showed that with two of four nodes. An exact half cannot be exempt, because the other half can have the placement leader.
 The map has the epoch about a second after the recovery, if shard 0 has a leader. A returning replica does not wait for the map, so another node's request can reach it first.
 
 **Tests:** `TestForceRecover_returningMajorityLearnsOfItFromANodeWithoutAReplica`, `TestLearnEpochCommit_stopsADroppedMajorityThatReachesNoSurvivor`, `TestService_ConfirmKeys_failsInAMinorityWithoutTheSystemShard`.
