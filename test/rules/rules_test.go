@@ -82,6 +82,12 @@ func TestRules_areDocumentedAndNameExistingTests(t *testing.T) {
 	}
 }
 
+func TestMutations_matchTheSource(t *testing.T) {
+	for _, m := range listMutations(t) {
+		t.Run(m.position, func(t *testing.T) { writeOverlay(t, &m) })
+	}
+}
+
 func TestMutations_failTheTestOfTheirRule(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("builds a test binary for each mutation; run with -mutations")

@@ -14,6 +14,7 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -223,6 +224,14 @@ func TestDoHTTP_failsIfAFirewallHidesTheAbortByAFaultyNode(t *testing.T) {
 	nodes.target.SetFault("port is blocked")
 	require.Eventually(t, func() bool { return len(result) > 0 }, time.Minute, 10*time.Millisecond)
 	require.ErrorContains(t, <-result, "port is blocked")
+}
+
+func TestDoHTTP_endsIfAProxyStopsForwardingOnlyTheDialsOfOnePair(t *testing.T) {
+	t.Parallel()
+	result := startTriangle(t).startStreamBehindFirewall(t)
+	knownbug.ExpectFailure(t, "a stream through a stalled proxy waits for 5 minutes", func(t require.TestingT) {
+		require.Eventually(t, func() bool { return len(result) > 0 }, 5*time.Second, 10*time.Millisecond)
+	})
 }
 
 func TestNetwork_dialsNoRelayForSlowHandshake(t *testing.T) {
