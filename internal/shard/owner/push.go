@@ -148,7 +148,7 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 		return &status.Error{Code: status.Unavailable, Message: "the repository's compaction is behind its pushes", Leader: uint64(l.service.config.Network.Self())}
 	}
 	if err := l.checkQuota(repository, batch, prepared); err != nil {
-		return l.refuseOverQuota(id, batch, err)
+		return err // The write queue then decides the writes of a larger batch one by one.
 	}
 	command, err := l.newCommitCommand(&request.Repo, batch, prepared)
 	if err != nil {

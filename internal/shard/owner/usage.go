@@ -62,15 +62,3 @@ func (l leader) checkQuota(repository *model.Repository, batch []*queuedWrite, p
 	withRefs.SizeBytes += refBytes
 	return shardapi.CheckQuota(&withRefs, l.service.config.MaxRepositoryBytes, addedBytes)
 }
-
-// refuseOverQuota takes the error of checkQuota. It decides the writes of a larger batch one by one,
-// so that only those fail which do not fit.
-func (l leader) refuseOverQuota(id model.RepoID, batch []*queuedWrite, quotaError error) error {
-	if len(batch) == 1 {
-		return quotaError
-	}
-	for index := range batch {
-		l.shard.runBatch(id, batch[index:index+1])
-	}
-	return nil
-}
