@@ -6,6 +6,6 @@ has no anchor among frequent lines, and the cost of Myers' algorithm was estimat
 A high estimate is now replaced by the steps that Myers' algorithm really takes. `compare` counts with a bit-parallel longest common subsequence, which is exact
 for any file, so it need not omit counts. Beyond the step bound a patch is valid but not the shortest.
 
-Cost: counting is quadratic between the first and the last change, up to 350 million word operations at 150,000 lines.
+Cost: [with many edits](quadratic-comparison.md), counting is quadratic between the first and the last change, up to 350 million word operations at 150,000 lines.
 
 Tests: `TestCompareLines_isMinimalAmongFrequentLines`, `TestCountChangedLines_isExactBeyondMaxSteps`, `TestCountChangedLines_equalsMyers`.

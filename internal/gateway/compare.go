@@ -71,8 +71,8 @@ func (s *Server) countLines(c *call, page *api.Comparison, file *api.ChangedFile
 		return readBytes, status.Errorf(status.Unavailable, "wait to count the lines of %q: %v", path, c.ctx.Err())
 	}
 	texts := diff.SplitTexts(oldContent, newContent)
-	additions, deletions, err := diff.CountChangedLines(nil, texts[0], texts[1])
-	file.Additions, file.Deletions = &additions, &deletions
+	counts, err := diff.CountChangedLines(nil, texts[0], texts[1])
+	file.Additions, file.Deletions = &counts.Additions, &counts.Deletions
 	return readBytes, err
 }
 

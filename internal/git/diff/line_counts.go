@@ -6,8 +6,15 @@ import (
 	"gitfleet/internal/support/quota"
 )
 
+// LineCounts is the result of CountChangedLines.
+type LineCounts struct {
+	Additions, Deletions int
+	// WorkBytes is the cost of counting, in the unit of quota.Account.Spend.
+	WorkBytes int
+}
+
 // CountChangedLines returns the additions and deletions of a shortest edit script. Unlike CompareLines, it is exact for any texts.
-func CountChangedLines(account *quota.Account, oldText, newText *Text) (additionCount, deletionCount int, err error) {
+func CountChangedLines(account *quota.Account, oldText, newText *Text) (LineCounts, error) {
 	oldSymbols, newSymbols := oldText.symbols, newText.symbols
 	for len(oldSymbols) > 0 && len(newSymbols) > 0 && oldSymbols[0] == newSymbols[0] {
 		oldSymbols, newSymbols = oldSymbols[1:], newSymbols[1:]
@@ -15,11 +22,23 @@ func CountChangedLines(account *quota.Account, oldText, newText *Text) (addition
 	for len(oldSymbols) > 0 && len(newSymbols) > 0 && oldSymbols[len(oldSymbols)-1] == newSymbols[len(newSymbols)-1] {
 		oldSymbols, newSymbols = oldSymbols[:len(oldSymbols)-1], newSymbols[:len(newSymbols)-1]
 	}
-	if err := account.Spend(int64(len(oldSymbols) / wordBits * len(newSymbols) / 4)); err != nil {
-		return 0, 0, err
+	// Myers' algorithm is linear for few edits. It may take a fraction of the steps of the quadratic one that replaces it.
+	const myersStepDivisor, stepsPerWorkByte = 8, 4
+	quadraticSteps := len(oldSymbols) / wordBits * len(newSymbols)
+	stepLimit := quadraticSteps / myersStepDivisor
+	editDistance, stepCount := measureEditDistance(oldSymbols, newSymbols, stepLimit)
+	if err := account.Spend(int64(stepCount / stepsPerWorkByte)); err != nil {
+		return LineCounts{}, err
 	}
-	commonCount := measureCommonSubsequence(oldSymbols, newSymbols, countSymbols(oldText, newText))
-	return len(newSymbols) - commonCount, len(oldSymbols) - commonCount, nil
+	commonCount := (len(oldSymbols) + len(newSymbols) - editDistance) / 2
+	if stepCount > stepLimit {
+		if err := account.Spend(int64(quadraticSteps / stepsPerWorkByte)); err != nil {
+			return LineCounts{}, err
+		}
+		commonCount = measureCommonSubsequence(oldSymbols, newSymbols, countSymbols(oldText, newText))
+		stepCount += quadraticSteps
+	}
+	return LineCounts{Additions: len(newSymbols) - commonCount, Deletions: len(oldSymbols) - commonCount, WorkBytes: stepCount / stepsPerWorkByte}, nil
 }
 
 const wordBits = 64

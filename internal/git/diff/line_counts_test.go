@@ -18,9 +18,9 @@ func splitLines(oldLines, newLines []string) (oldText, newText *Text) {
 }
 
 func requireCounts(t require.TestingT, oldText, newText *Text, expected [2]int) {
-	additionCount, deletionCount, err := CountChangedLines(nil, oldText, newText)
+	counts, err := CountChangedLines(nil, oldText, newText)
 	require.NoError(t, err)
-	require.Equal(t, expected, [2]int{additionCount, deletionCount})
+	require.Equal(t, expected, [2]int{counts.Additions, counts.Deletions})
 }
 
 func countHunkLines(t require.TestingT, oldText, newText *Text) (counts [2]int) {
@@ -40,6 +40,12 @@ func TestCountChangedLines_equalsMyers(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		oldText, newText := splitLines(lines.Draw(t, "old"), lines.Draw(t, "new"))
 		requireCounts(t, oldText, newText, countHunkLines(t, oldText, newText))
+
+		stepLimit := rapid.IntRange(0, 50_000).Draw(t, "stepLimit")
+		if distance, stepCount := measureEditDistance(oldText.symbols, newText.symbols, stepLimit); stepCount <= stepLimit {
+			commonCount := measureCommonSubsequence(oldText.symbols, newText.symbols, countSymbols(oldText, newText))
+			require.Equal(t, oldText.Len()+newText.Len()-2*commonCount, distance)
+		}
 	})
 }
 

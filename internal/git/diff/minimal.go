@@ -1,6 +1,7 @@
 package diff
 
 import (
+	"math"
 	"unicode/utf8"
 
 	"github.com/sergi/go-diff/diffmatchpatch"
@@ -25,7 +26,7 @@ func MinimizeHunks(account *quota.Account, oldText, newText *Text, hunks []Hunk)
 	lineCount := len(oldRunes) + len(newRunes)
 	stepCount := lineCount * (lineCount - 2*unchangedCount)
 	if stepCount > maxSteps {
-		stepCount = countMyersSteps(oldRunes, newRunes)
+		_, stepCount = measureEditDistance(oldRunes, newRunes, maxSteps)
 	}
 	if err := account.Spend(int64(stepCount / 4)); err != nil {
 		return nil, err
@@ -48,13 +49,14 @@ func MinimizeHunks(account *quota.Account, oldText, newText *Text, hunks []Hunk)
 	return listHunks(oldSide, newSide), nil
 }
 
-// countMyersSteps returns the number of comparisons with which Myers' algorithm finds the edit distance. It stops above maxSteps.
-func countMyersSteps(oldRunes, newRunes []rune) (stepCount int) {
-	// maxDistance*maxDistance/2 exceeds maxSteps.
-	const maxDistance = 1 << 15
+// measureEditDistance returns the edit distance and the number of comparisons with which Myers' algorithm finds it.
+// If stepCount exceeds stepLimit, the search may have stopped and editDistance is invalid.
+func measureEditDistance(oldRunes, newRunes []rune, stepLimit int) (editDistance, stepCount int) {
+	// maxDistance*maxDistance/2 exceeds stepLimit.
+	maxDistance := int(math.Sqrt(float64(2*stepLimit))) + 2
 	// furthest has, for each diagonal, the old position that the edits so far reach.
 	furthest := make([]int32, 2*maxDistance+1)
-	for distance := 0; stepCount <= maxSteps; distance++ {
+	for distance := 0; stepCount <= stepLimit; distance++ {
 		for diagonal := -distance; diagonal <= distance; diagonal += 2 {
 			start := int(furthest[maxDistance+diagonal+1])
 			if diagonal > -distance {
@@ -66,11 +68,11 @@ func countMyersSteps(oldRunes, newRunes []rune) (stepCount int) {
 			}
 			furthest[maxDistance+diagonal], stepCount = int32(end), stepCount+1+end-start
 			if end >= len(oldRunes) && end-diagonal >= len(newRunes) {
-				return stepCount
+				return distance, stepCount
 			}
 		}
 	}
-	return stepCount
+	return 0, stepCount
 }
 
 // selectSharedLines returns the lines that also occur in other, as runes and by number, and marks the rest as changed.

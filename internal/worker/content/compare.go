@@ -15,7 +15,7 @@ import (
 	"gitfleet/internal/worker/actor"
 )
 
-// maxPageReadBytes ends a page early once it has read that much file content.
+// maxPageReadBytes ends a page early once it has read that much file content, or done equivalent work to count lines.
 const maxPageReadBytes = 64 << 20
 
 // errPageFull ends a traversal at the first item that does not fit in the page.
@@ -35,6 +35,8 @@ type comparison struct {
 	// renames has the other half of each renamed file, under its old and its new path. It is nil until it is needed.
 	renames   map[string]rename
 	readBytes int
+	// countingWorkBytes is the sum of diff.LineCounts.WorkBytes.
+	countingWorkBytes int
 }
 
 // startComparison resolves the revisions of position, or else those of the query.
@@ -80,7 +82,7 @@ func (r *request) sendComparison() error {
 	position.Base, position.Commit = r.store.GetID(c.base).String(), r.store.GetID(c.head).String()
 	page := api.Comparison{Base: position.Base, Head: position.Commit, MergeBase: api.NullString(position.MergeBase), Files: []api.ChangedFile{}}
 	err = r.visitChanges(c.oldTree, c.newTree, string(position.After), func(change diff.Change) error {
-		if len(page.Files) == r.limit || c.readBytes >= maxPageReadBytes {
+		if len(page.Files) == r.limit || c.readBytes+c.countingWorkBytes >= maxPageReadBytes {
 			return errPageFull
 		}
 		file, err := c.describeChange(change)
@@ -131,8 +133,9 @@ func (c *comparison) describeChange(change diff.Change) (api.ChangedFile, error)
 		return file, err
 	}
 	_, err = c.readTexts(change, func(oldText, newText *diff.Text) error {
-		additionCount, deletionCount, err := diff.CountChangedLines(c.account, oldText, newText)
-		file.Additions, file.Deletions = &additionCount, &deletionCount
+		counts, err := diff.CountChangedLines(c.account, oldText, newText)
+		file.Additions, file.Deletions = &counts.Additions, &counts.Deletions
+		c.countingWorkBytes += counts.WorkBytes
 		return err
 	})
 	return file, err
