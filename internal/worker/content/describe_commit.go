@@ -3,8 +3,6 @@ package content
 import (
 	"bytes"
 
-	"golang.org/x/text/encoding/htmlindex"
-
 	"gitfleet/api"
 	"gitfleet/internal/git/object"
 )
@@ -40,8 +38,8 @@ func convertToUTF8(content []byte) []byte {
 		return content
 	}
 	name, _, _ := bytes.Cut(value, []byte("\n"))
-	encoding, err := htmlindex.Get(string(name))
-	if err != nil {
+	encoding := findEncoding(string(name))
+	if encoding == nil {
 		return content
 	}
 	converted, _ := encoding.NewDecoder().Bytes(content) // A decoder replaces invalid input by U+FFFD.
