@@ -6,4 +6,5 @@
 - **Fix:** The first push prunes all but the previous default branch. The second deletes only that branch, whatever its tip.
 - **What failed:** A negative refspec alone made git upload that branch's history again, which doubled the repository, as an independent model-run test found. The push now names the branch with its current tip, if the source has that commit.
 - **Tests:** `TestImportKeepsPushThatPrecedesPruningOfPreviousDefaultBranch` and `TestImportSendsNoHistoryOfRenamedDefaultBranch`.
+- **Later:** [A REST deletion and `.have` lines](import-refresh-refspecs.md) replaced the second push and the named tip.
 - **Cost:** One more listing of refs.

@@ -33,7 +33,7 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 	if len(source.refs) == 0 && !options.prunes {
 		return nil
 	}
-	relay := pushRelay{session: s, token: token, sentUpdates: new([]model.RefUpdate), isRefresh: options.existing != nil, transport: http.DefaultTransport.(*http.Transport).Clone()}
+	relay := pushRelay{session: s, token: token, haves: source.haves, sentUpdates: new([]model.RefUpdate), isRefresh: options.existing != nil, transport: http.DefaultTransport.(*http.Transport).Clone()}
 	relay.transport.ResponseHeaderTimeout = httpidle.DefaultTimeout
 	defer relay.transport.CloseIdleConnections()
 	// Git only displays what follows the descriptor.
@@ -80,6 +80,7 @@ type pushRelay struct {
 	*session
 	remote, token string
 	transport     *http.Transport
+	haves         []string
 	// sentUpdates has the commands of the last attempt that may have been applied.
 	sentUpdates *[]model.RefUpdate
 	isRefresh   bool
@@ -144,7 +145,7 @@ func (r pushRelay) relayRequests(git io.ReadWriter) error {
 			return fmt.Errorf("read the refs of %s: %w", r.remote, err)
 		}
 	}
-	if _, err := io.Copy(git, advertisement); err != nil {
+	if err := r.relayAdvertisement(git, advertisement); err != nil {
 		return err
 	}
 	unansweredUpdates := *r.sentUpdates
@@ -164,6 +165,23 @@ func (r pushRelay) relayRequests(git io.ReadWriter) error {
 	}
 	defer result.Close()
 	_, err = io.Copy(git, result)
+	return err
+}
+
+// relayAdvertisement inserts r.haves before the flush packet that ends advertisement.
+func (r pushRelay) relayAdvertisement(git io.Writer, advertisement io.Reader) error {
+	packets, err := io.ReadAll(advertisement)
+	if err != nil {
+		return err
+	}
+	packets, hasFlush := bytes.CutSuffix(packets, pktline.AppendFlush(nil))
+	if hasFlush {
+		for _, id := range r.haves {
+			packets = pktline.AppendLine(packets, id+" .have")
+		}
+		packets = pktline.AppendFlush(packets)
+	}
+	_, err = git.Write(packets)
 	return err
 }
 

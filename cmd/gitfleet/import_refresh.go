@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -40,20 +41,21 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 	}
 	// A push cannot delete the default branch, so pruning the previous one follows the change of that setting.
 	previousBranch, previousTip := branchPrefix+existing.DefaultBranch, ""
-	if options.prunes && source.refs[previousBranch] == "" {
+	if options.prunes || options.isForced {
 		if previousTip, err = s.findRefID(existing.Name, previousBranch); err != nil {
 			return nil, err
 		}
 	}
-	defersPruning := previousTip != ""
+	if previousTip != "" {
+		source.haves = s.listHaves(source.directory, existing.Name, previousTip)
+	}
+	defersPruning := options.prunes && previousTip != "" && source.refs[previousBranch] == ""
 	switch {
 	case !defersPruning:
 	case existing.DenyForcePush:
 		return nil, fmt.Errorf("--prune would delete its default branch %q, which deny_force_push forbids", existing.DefaultBranch)
 	case source.defaultBranch == existing.DefaultBranch:
 		return nil, fmt.Errorf("the source has no branch, and --prune cannot delete the default branch %q", existing.DefaultBranch)
-	default:
-		source.refspecs = append(source.refspecs, s.buildRetainingRefspec(source.directory, previousBranch, previousTip))
 	}
 	changesSettings := update.TTLSeconds != nil || update.DefaultBranch != nil || update.Labels != nil
 	if changesSettings {
@@ -61,8 +63,20 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 			return nil, err
 		}
 	}
-	token := strings.TrimSpace(s.config.Token)
-	if err := s.pushRefs(source, token, options); err != nil {
+	retainedBranch := previousBranch
+	if defersPruning && hasConflictingRef(source.refs, previousBranch) {
+		retainedBranch, err = s.setTemporaryDefaultBranch(existing.Name, previousTip)
+	}
+	if defersPruning {
+		source.refspecs = append(source.refspecs, "^"+retainedBranch)
+	}
+	if err == nil {
+		err = s.pushRefs(source, strings.TrimSpace(s.config.Token), options)
+	}
+	if err != nil {
+		if retainedBranch != previousBranch {
+			err = errors.Join(err, s.restoreDefaultBranch(existing, retainedBranch, previousTip))
+		}
 		return nil, err
 	}
 	refreshed, err := s.verifyImport(s.client, source, existing.Name)
@@ -73,34 +87,29 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 		return nil, fmt.Errorf("the refs were pushed, but their comparison or the change of settings failed: %w", err)
 	}
 	if defersPruning {
-		if err := s.pushDeletion(source.directory, previousBranch, token, options); err != nil {
+		// Unlike a refspec, which also matches refs/heads/refs/heads/NAME, DeleteRef names exactly one ref.
+		if err := s.client.DeleteRef(s.ctx, existing.Name, retainedBranch, previousTip); err != nil {
 			return nil, fmt.Errorf("the refs were pushed and the settings changed, but pruning failed: %w", err)
 		}
 	}
 	return refreshed, nil
 }
 
-// pushDeletion changes no ref but refName, so it keeps what others have pushed since the refresh.
-// options.prunes is set, which has no effect on a refspec without a wildcard.
-func (s *session) pushDeletion(directory, refName, token string, options importOptions) error {
-	pushErr := s.pushRefs(&importSource{directory: directory, refspecs: []string{":" + refName}}, token, options)
-	if pushErr == nil {
-		return nil
+// listHaves returns tip, a commit of the repository, and its newest ancestors if directory lacks tip.
+// Without them, git sends the whole history again.
+func (s *session) listHaves(directory, repositoryName, tip string) []string {
+	const maxHaveCount = 1000
+	haves := []string{tip}
+	if _, err := s.runGit(directory, "cat-file", "-e", tip); err == nil {
+		return haves
 	}
-	// A push whose response was lost may have deleted the ref.
-	if id, err := s.findRefID(options.Name, refName); err == nil && id == "" {
-		return nil
+	for commit, err := range s.client.ListCommits(s.ctx, repositoryName, tip) {
+		if err != nil || len(haves) >= maxHaveCount {
+			break // Fewer haves only enlarge the pack.
+		}
+		haves = append(haves, commit.Parents...)
 	}
-	return pushErr
-}
-
-// buildRetainingRefspec exempts refName, whose value is id, from --prune. A negative refspec also makes git send
-// the history of id again, so it is used only if directory lacks id.
-func (s *session) buildRetainingRefspec(directory, refName, id string) string {
-	if _, err := s.runGit(directory, "cat-file", "-e", id); err != nil {
-		return "^" + refName
-	}
-	return id + ":" + refName
+	return haves
 }
 
 // findRefID returns "" if refName does not exist.

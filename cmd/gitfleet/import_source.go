@@ -20,6 +20,8 @@ type importSource struct {
 	// refs maps the names that the import creates to object ids.
 	refs     map[string]string
 	refspecs []string
+	// haves lists commits of the destination, whose history the push omits. Git ignores those that directory lacks.
+	haves []string
 }
 
 // inspectSource fails if an import of directory would be incomplete.

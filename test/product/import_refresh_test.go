@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -117,4 +118,59 @@ func TestImportSendsNoHistoryOfRenamedDefaultBranch(t *testing.T) {
 	unrelated.CommitFile("c", nil)
 	cli.runCommand("repo", "import", unrelated.Directory, "team/app", "--force", "--prune", "--default-branch=main")
 	require.Equal(t, unrelated.RunGit("ls-remote", "."), unrelated.RunGit("ls-remote", imported.GetAuthenticatedRemote()))
+}
+
+func TestImportRenamesDefaultBranchToConflictingName(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	cli, source := f.newCommandLine(), testcluster.NewWorkTree(t, "--initial-branch=release")
+	source.CommitFile("a", nil)
+	repository := runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/app")
+	listRefs := func(remote string) string { return source.RunGit("ls-remote", "--symref", remote) }
+
+	nodeURL, err := url.Parse(f.Nodes[0].URL)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(nodeURL)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.HasSuffix(request.URL.Path, "/git-receive-pack") {
+			proxy.ServeHTTP(writer, request)
+			return
+		}
+		_, err := f.admin.GetCommit(t.Context(), repository.Name, "HEAD")
+		assert.NoError(t, err)
+		http.Error(writer, "push refused", http.StatusForbidden)
+	}))
+	defer server.Close()
+	refusedCLI := commandLine{t, []string{"GITFLEET_URL=" + server.URL, "GITFLEET_TOKEN=" + f.AdminToken}}
+
+	for _, branch := range []string{"release/2", "release"} {
+		previousRefs := listRefs(".")
+		source.RunGit("branch", "--move", branch)
+		arguments := []string{"repo", "import", source.Directory, repository.Name, "--force", "--prune", "--default-branch=" + branch}
+		refusedCLI.requireFailure("push refused", arguments...)
+		require.Equal(t, previousRefs, listRefs(repository.GetAuthenticatedRemote()))
+		cli.runCommand(arguments...)
+		require.Equal(t, listRefs("."), listRefs(repository.GetAuthenticatedRemote()))
+	}
+}
+
+func TestImportPrunesDefaultBranchWithAmbiguousName(t *testing.T) {
+	cli, source := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1}).newCommandLine(), testcluster.NewWorkTree(t)
+	source.CommitFile("a", nil)
+	source.RunGit("update-ref", "refs/heads/refs/heads/main", "HEAD")
+	imported := runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/app")
+	source.RunGit("branch", "--move", "trunk")
+	cli.runCommand("repo", "import", source.Directory, "team/app", "--force", "--prune", "--default-branch=trunk")
+	require.Equal(t, source.RunGit("ls-remote", "."), source.RunGit("ls-remote", imported.GetAuthenticatedRemote()))
+}
+
+func TestImportSendsNoHistoryOfAmendedDefaultBranch(t *testing.T) {
+	const fileBytes = 200_000
+	cli, source := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1}).newCommandLine(), testcluster.NewWorkTree(t)
+	source.CommitFile("a", testcluster.GenerateBytes(1, fileBytes))
+	source.CommitFile("b", nil)
+	imported := runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/app")
+	source.RunGit("commit", "--amend", "--message=Amended")
+	refreshed := runJSON[api.Repository](cli, "repo", "import", "file://"+source.Directory, "team/app", "--force")
+	require.Less(t, refreshed.SizeBytes, imported.SizeBytes+fileBytes/2)
+	require.Equal(t, source.RunGit("ls-remote", "."), source.RunGit("ls-remote", imported.GetAuthenticatedRemote()))
 }
