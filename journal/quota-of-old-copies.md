@@ -6,4 +6,4 @@
 - **Fix:** At cluster version 4, the first write to such a fork measures its packs with negative ordinals, which start with the copies, and stores that credit. It is at most the size of the layers that left the lineage.
 - **Cost:** If a merge has added pushes to those packs, some of their bytes can be exempt too. Each write to a fork without credit whose lineage lacks its parent makes one more call to its worker.
 - **Remaining:** No record separates the old copies if 5c1499f has since collected or flattened the fork, or merged its parent into it. Neither does any identify the refs that were copied.
-- **Test:** `TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota`.
+- **Tests:** `TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota`, and `TestUpgrade_knownIssueUnidentifiedCopiesCountAgainstTheQuota` for the remainder.
