@@ -13,9 +13,18 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// Opening a FIFO blocks, like a read of a sector that the device keeps retrying.
 func TestHungDatabase_isReadFromAnotherReplica(t *testing.T) {
 	t.Parallel()
+	checkReadWithHungDatabase(t, repositoryName)
+}
+
+func TestHungDatabase_doesNotBlockAFork(t *testing.T) {
+	t.Parallel()
+	checkReadWithHungDatabase(t, repositoryName+"-fork")
+}
+
+// Opening a FIFO blocks, like a read of a sector that the device keeps retrying.
+func checkReadWithHungDatabase(t *testing.T, readName string) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{"--checkpoint-bytes=1MiB"}})
 	created, source := cluster.Nodes[0].CreateRepository(repositoryName), testcluster.NewWorkTree(t)
 	for seed := range uint64(8) {
@@ -23,6 +32,7 @@ func TestHungDatabase_isReadFromAnotherReplica(t *testing.T) {
 		source.RunGit("push", cluster.Nodes[0].GetRemote(repositoryName), "main")
 	}
 	paths := waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size > 300<<10 })
+	require.NoError(t, cluster.Nodes[0].TryCall(http.MethodPost, "/v1/repos/"+repositoryName+"/forks", map[string]string{"name": repositoryName + "-fork"}, nil))
 	cluster.KillAll()
 	cluster.StartAll()
 	cluster.WaitUntilBalanced()
@@ -32,7 +42,7 @@ func TestHungDatabase_isReadFromAnotherReplica(t *testing.T) {
 
 	result := make(chan error, 1)
 	go func() {
-		result <- cluster.Nodes[(owner.Index+1)%len(cluster.Nodes)].TryCall(http.MethodGet, "/v1/repos/"+repositoryName+"/archive", nil, nil)
+		result <- cluster.Nodes[(owner.Index+1)%len(cluster.Nodes)].TryCall(http.MethodGet, "/v1/repos/"+readName+"/archive", nil, nil)
 	}()
 	require.Eventually(t, func() bool { return len(result) > 0 }, time.Minute, 10*time.Millisecond)
 	require.NoError(t, <-result)

@@ -28,8 +28,11 @@ func (s *Store) ExportLayer(ctx context.Context, snapshot model.Snapshot, base *
 	if seq < snapshot.Seq {
 		return nil, status.Errorf(status.Unavailable, "the replica has applied sequence number %d", seq)
 	}
+	stopWatching := r.watchDatabaseCall(snapshot.Repo) // The replay prefetches the database.
+	replayed, err := s.replayLog(ctx, snapshot, base)
+	stopWatching()
 	// After any failure of the replay, the worker either succeeds or reports the cause.
-	if replayed, err := s.replayLog(ctx, snapshot, base); err == nil && replayed.GetSnapshot(snapshot.Repo) == snapshot {
+	if err == nil && replayed.GetSnapshot(snapshot.Repo) == snapshot {
 		return replayed, nil
 	}
 	whole, err := RunWithRepair(ctx, r, snapshot.Repo, func() (*actorapi.Payload, error) {
