@@ -14,5 +14,6 @@ An independent model-run test of backups found three cases in which `retaining_f
 
 - **Symptom:** The backup had the parent from before the prune, and a fork from after it. A second prune of the restored parent counted no fork.
 - **Cause:** The restored versions have the secret, lack it, and have it again. `findFirstSeqWithGarbage` is a binary search, which assumes that an object stays once it was added.
-- **Open:** The search has to visit each pinned version up to `Origin.Restored.Seq`. Marking those versions as collected in the restore would report retaining forks without any prune.
+- **Fix:** The search visits each pinned version up to `Origin.Restored.Seq`. Marking those versions as collected in the restore would report retaining forks without any prune.
 - **Test:** `TestRestore_countsTheRetainingForkOfABackupThatOverlappedAPrune`.
+- **Cost:** A collection of a restored repository loads up to one layer for each of those versions. It was not measured.

@@ -14,7 +14,6 @@ import (
 	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/backup"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/test/testcluster"
 )
@@ -89,9 +88,7 @@ func TestRestore_countsTheRetainingForkOfABackupThatOverlappedAPrune(t *testing.
 	require.True(t, f.isCommitReadable("copy/base", secretCommit))
 	names := pruneSecret("copy/base")
 	require.True(t, f.isCommitReadable("copy/early", secretCommit))
-	knownbug.ExpectFailure(t, "retaining_forks omits a fork after the restore of a backup that overlapped a prune", func(t require.TestingT) {
-		require.Contains(t, names, "copy/early")
-	})
+	require.Contains(t, names, "copy/early")
 }
 
 // staleRecordCluster repeats the first record of its first listing, as if that were on an earlier page.

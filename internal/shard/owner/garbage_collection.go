@@ -194,6 +194,9 @@ func (l leader) newCollectionRequest(repository *model.Repository, ancestors anc
 	} else if mark != nil && mark.Time <= l.readExpiryTime() {
 		request.MarkSeq, request.HasExpiredMark = mark.Seq, true
 	}
+	if repository.Origin != nil {
+		request.RestoredSeq = repository.Origin.Restored.Seq
+	}
 	request.PinnedSeqs, err = l.replica.ListPinnedSeqs(repository.State.ID)
 	return request, err
 }

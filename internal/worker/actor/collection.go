@@ -96,7 +96,7 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		return nil, err
 	}
 	if keepsInherited {
-		work.Collection.FirstSeq = h.findFirstSeqWithGarbage(ctx, &stage.Repo, request.PinnedSeqs, committed, input, plan)
+		work.Collection.FirstSeq = h.findFirstSeqWithGarbage(ctx, &stage.Repo, request, committed, input, plan)
 	}
 	response := newStageResponse(work)
 	response.RemovedObjectCount, response.RemovedBytes = int64(plan.Garbage.Len()), plan.GarbageBytes
@@ -139,9 +139,9 @@ func (h *Host) openOwnLayer(ctx context.Context, state *model.RepoState, seq uin
 	return own, odb.NewStore(state.Format, h.objects, packs), err
 }
 
-// findFirstSeqWithGarbage returns the first of pinnedSeqs that has an object of plan.Garbage, or state.Seq.
+// findFirstSeqWithGarbage returns the first of request.PinnedSeqs that has an object of plan.Garbage, or state.Seq.
 // It ignores the tag list, and returns the next seq if there is no other garbage.
-func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoState, pinnedSeqs []uint64, committed *version, input *housekeeping.Collection, plan *housekeeping.Plan) uint64 {
+func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoState, request *actorapi.CollectionRequest, committed *version, input *housekeeping.Collection, plan *housekeeping.Plan) uint64 {
 	store, ownPacks := committed.getStore(ctx), committed.own.Packs
 	ownStore := odb.NewStore(state.Format, h.objects, store.ListPacks()[len(committed.inherited.packs):])
 	// The ordinal of a pack of inherited objects is negative, and below those of all earlier packs.
@@ -159,11 +159,11 @@ func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoSta
 	if garbage.Len() == 0 {
 		return state.Seq + 1
 	}
-	index := sort.Search(len(pinnedSeqs), func(index int) bool {
-		if pinnedSeqs[index] >= state.Seq {
+	hasGarbage := func(seq uint64) bool {
+		if seq >= state.Seq {
 			return true
 		}
-		own, pinned, err := h.openOwnLayer(ctx, state, pinnedSeqs[index])
+		own, pinned, err := h.openOwnLayer(ctx, state, seq)
 		if err != nil {
 			return true // The pin may be gone. An early result only counts too many forks.
 		}
@@ -177,7 +177,15 @@ func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoSta
 			}
 		}
 		return false
-	})
+	}
+	// A restored version can lack an object of the previous one without a collection, so the binary search does not apply to those.
+	pinnedSeqs := request.PinnedSeqs
+	for ; request.RestoredSeq > 0 && len(pinnedSeqs) > 0 && pinnedSeqs[0] <= request.RestoredSeq; pinnedSeqs = pinnedSeqs[1:] {
+		if hasGarbage(pinnedSeqs[0]) {
+			return pinnedSeqs[0]
+		}
+	}
+	index := sort.Search(len(pinnedSeqs), func(index int) bool { return hasGarbage(pinnedSeqs[index]) })
 	if index == len(pinnedSeqs) {
 		return state.Seq
 	}

@@ -186,6 +186,8 @@ type CollectionRequest struct {
 	DependentCounts []int
 	// PinnedSeqs is in ascending order.
 	PinnedSeqs []uint64
+	// RestoredSeq is the last version that a restore from a backup has written, or 0.
+	RestoredSeq uint64
 }
 
 // MaxFormerTargets bounds an element of StageRequest.FormerTargets.

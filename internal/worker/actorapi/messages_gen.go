@@ -234,9 +234,9 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "IsImmediate"
-	o = append(o, 0x85, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
+	o = append(o, 0x86, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
 	o = msgp.AppendBool(o, z.IsImmediate)
 	// string "MarkSeq"
 	o = append(o, 0xa7, 0x4d, 0x61, 0x72, 0x6b, 0x53, 0x65, 0x71)
@@ -256,6 +256,9 @@ func (z *CollectionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.PinnedSeqs {
 		o = msgp.AppendUint64(o, z.PinnedSeqs[za0002])
 	}
+	// string "RestoredSeq"
+	o = append(o, 0xab, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.RestoredSeq)
 	return
 }
 
@@ -333,6 +336,12 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RestoredSeq":
+			z.RestoredSeq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredSeq")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -347,7 +356,7 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectionRequest) Msgsize() (s int) {
-	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 15 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size))
+	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 15 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 12 + msgp.Uint64Size
 	return
 }
 
