@@ -16,4 +16,4 @@ An independent model-run test of backups found three cases in which `retaining_f
 - **Cause:** The restored versions have the secret, lack it, and have it again. `findFirstSeqWithGarbage` is a binary search, which assumes that an object stays once it was added.
 - **Fix:** The search visits each pinned version up to `Origin.Restored.Seq`. Marking those versions as collected in the restore would report retaining forks without any prune.
 - **Test:** `TestRestore_countsTheRetainingForkOfABackupThatOverlappedAPrune`.
-- **Cost:** A collection of a restored repository loads up to one layer for each of those versions. It was not measured.
+- **Cost:** A collection of a restored repository loads up to one layer for each of those versions. It was not measured. The fork from after the first prune is counted too.

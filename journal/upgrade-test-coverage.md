@@ -22,3 +22,5 @@ These changes failed no test:
 | At version 3, the removal of a fork's update pins does not count towards the next review | No test has enough pins on a deleted ancestor |
 
 The limit of idempotency records needs 16 MiB of them, so the upgrade test checks only their rows.
+
+No scenario asserts the effect of tables `D`, `G` and `L`, keys `ec`, `T` and `S`, or the negative rows of `events` on upgraded data.

@@ -23,7 +23,7 @@ var version1Formats = []string{"inline pack", "pack file", "restricted lineage"}
 var version3Formats = []string{"table j", "table m", "cloned tips", "first rewind", "collected versions", "backup origin", "copied bytes"}
 
 var version4Formats = []string{
-	"row X", "table D", "table P", "table y", "table z", "charged record", "landed commit", "fork branch", "collected gaps", "eventless count", "token key", "copied ref bytes",
+	"row X", "table P", "table y", "table z", "charged record", "landed commit", "fork branch", "collected gaps", "eventless count", "token key", "copied ref bytes",
 }
 
 // expectedFormats lists what the data set of each release must contain.
@@ -93,7 +93,7 @@ func (s formatSet) addCatalog(rows catalog.Store) {
 	for _, row := range rows.Scan("i", "i") {
 		s.addIdempotencyRecord(row)
 	}
-	for _, table := range []string{"D", "P", "d", "j", "m", "y", "z"} {
+	for _, table := range []string{"P", "d", "j", "m", "y", "z"} {
 		s.addIf(len(maps.Collect(rows.Scan(table, table))) > 0, "table "+table)
 	}
 	stored := catalog.New(rows, 0, nil)
