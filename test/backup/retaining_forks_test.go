@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/backup"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/test/testcluster"
 )
@@ -89,6 +90,7 @@ func TestRestore_countsTheRetainingForkOfABackupThatOverlappedAPrune(t *testing.
 	names := pruneSecret("copy/base")
 	require.True(t, f.isCommitReadable("copy/early", secretCommit))
 	require.Contains(t, names, "copy/early")
+	knownbug.ExpectFailure(t, "retaining_forks counts too many forks after a restore", func(t require.TestingT) { require.NotContains(t, names, "copy/late") })
 }
 
 // staleRecordCluster repeats the first record of its first listing, as if that were on an earlier page.
