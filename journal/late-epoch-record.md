@@ -3,5 +3,6 @@
 - **Found by** an independent model-run test of [that record](returning-majority.md#any-node-can-tell-them). No release had it.
 - **Symptom:** The survivor of a forced recovery was emptied, and the dropped nodes served again. A node then returned with the record, and the shards stayed leaderless.
 - **Cause:** They stop on purpose, because they lack acknowledged writes. But the emptied survivor still counted as a voter, so the command expected an election.
-- **Fix:** A replica that lacks a known commit of a later epoch reports that it is no voter, and one whose term is below the recorded epoch does not count. `force-recover` then continues the best log.
-- **Test:** `TestLearnEpochCommit_leavesNoVoterIfTheSurvivorHasLostThatHistory`.
+- **Fix:** A replica whose term is below the recorded epoch does not count. `force-recover` then continues the best log.
+- **Test:** `TestRaiseEpochFloor_leavesNoVoterIfTheSurvivorHasLostThatHistory`.
+- **Remaining:** The shards stop until that command. The replicas cannot tell a lost history from one whose later holders are down. `TestRaiseEpochFloor_keepsALeaderIfTheSurvivorHasLostThatHistory` is the expected failure.

@@ -50,9 +50,17 @@ func TestForceRecover_returningMajorityLearnsOfItFromANodeWithoutAReplica(t *tes
 	for _, node := range d.lost {
 		d.waitForCachedEpoch(node)
 	}
-	for deadline := time.Now().Add(4 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		require.True(t, slices.Contains(d.listLeaderlessShards(), d.rolledBackShard), "the dropped history has a leader")
+	requireNoLeader := func() {
+		for deadline := time.Now().Add(4 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			require.True(t, slices.Contains(d.listLeaderlessShards(), d.rolledBackShard), "the dropped history has a leader")
+		}
 	}
+	requireNoLeader()
+	for _, node := range d.lost {
+		node.Kill()
+	}
+	startNodes(d.lost...)
+	requireNoLeader()
 	d.survivor.Start()
 	d.WaitUntilHealthy()
 	d.verifyClone(name, tip)

@@ -127,9 +127,9 @@ func (g *Group) GetCommitted() (committed Position) {
 	return committed
 }
 
-// LearnEpochCommit stops a replica of a history that a recovery has dropped; see core.Replica.LearnEpochCommit.
-func (g *Group) LearnEpochCommit(committed Position) {
-	g.host.executor.submitAndWait(func() { g.replica.LearnEpochCommit(committed) })
+// RaiseEpochFloor stops a replica of a history that a recovery has dropped; see core.Replica.RaiseEpochFloor.
+func (g *Group) RaiseEpochFloor(epoch model.RecoveryEpoch) {
+	g.host.executor.submitAndWait(func() { g.replica.RaiseEpochFloor(epoch) })
 }
 
 // AddLearner adds node as a learner, unless it is a member. Only the leader changes the

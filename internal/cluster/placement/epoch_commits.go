@@ -16,7 +16,7 @@ func appendEpochCommit(commits []plan.EpochCommit, view *mapView, shard model.Sh
 		return commits
 	}
 	committed := group.GetCommitted()
-	return append(commits, plan.EpochCommit{Shard: shard, Index: committed.Index, Term: committed.Term, Voters: committed.Voters})
+	return append(commits, plan.EpochCommit{Shard: shard, Term: committed.Term})
 }
 
 func listNewEpochCommits(current *plan.Map, reports map[model.NodeID]*report) (commits []plan.EpochCommit) {
@@ -34,7 +34,7 @@ func listNewEpochCommits(current *plan.Map, reports map[model.NodeID]*report) (c
 func (s *Service) stopDroppedReplicas() {
 	for _, commit := range s.getMap().EpochCommits {
 		if group := s.Host.GetGroup(commit.Shard); group != nil {
-			group.LearnEpochCommit(multiraft.Position{Index: commit.Index, Term: commit.Term, Voters: commit.Voters})
+			group.RaiseEpochFloor(model.GetRecoveryEpoch(commit.Term))
 		}
 	}
 }

@@ -44,3 +44,12 @@ func TestService_winsNoElectionBeforeItHasCheckedPeerReleases(t *testing.T) {
 		require.Never(t, func() bool { return slices.ContainsFunc(services, leadsAboveVersion1) }, time.Minute, 10*time.Millisecond)
 	})
 }
+
+// The remaining three of six nodes can be the majority of a data shard.
+func TestService_ConfirmKeys_succeedsInHalfOfTheNodesWithoutTheSystemShard(t *testing.T) {
+	t.Parallel()
+	half := startWithoutSystemShard(t, 2*plan.ReplicationFactor)
+	err := confirmKeysAfterExchange(t, half[0], half[1])
+	knownbug.ExpectFailure(t, "half of the nodes answer 503 without a placement leader", func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorContains(t, err, "reaches too few other nodes")
+}

@@ -14,7 +14,7 @@ import (
 // that committed entries may have been dropped.
 func (r *Replica) beginEpoch() {
 	increment := model.RecoveryEpoch(1 + r.node.random.Uint64N(model.MaxEpochIncrement))
-	r.log.term = (model.GetRecoveryEpoch(r.getHighestReportedTerm()) + increment).GetFirstTerm()
+	r.log.term = (model.GetRecoveryEpoch(max(r.getHighestReportedTerm(), r.epochFloor.term)) + increment).GetFirstTerm()
 }
 
 // recreationEpochMargin exceeds the increments of 16 recoveries that the caller of Recreate does not know of.
@@ -55,20 +55,15 @@ func (r *Replica) restartRecovery() {
 	}
 }
 
-// LearnEpochCommit tells the replica of an entry that the group has committed. If its log is of an earlier
-// epoch, that has the effect of a survivor's report. The caller repeats the call.
-func (r *Replica) LearnEpochCommit(committed Position) {
+// RaiseEpochFloor makes a replica whose term is below epoch stop leading, and vote only for logs that reach epoch.
+// It never changes which reports admit the replica. The caller repeats the call.
+func (r *Replica) RaiseEpochFloor(epoch model.RecoveryEpoch) {
 	if r.processReady(); r.isClosed || r.isRewriting() || r.snapshot.isInstalling || r.log.getLast().index == 0 ||
-		model.GetRecoveryEpoch(committed.Term) <= model.GetRecoveryEpoch(r.node.buildReport(r.shard).term) {
+		epoch <= model.GetRecoveryEpoch(max(r.node.buildReport(r.shard).term, r.epochFloor.term)) {
 		return
 	}
-	// The disk of such a voter is stale, and committed.Voters may lack the nodes whose reports it needs.
-	if slices.Contains(committed.Voters, r.node.config.Self) {
-		return
-	}
+	r.epochFloor = entryID{term: epoch.GetFirstTerm()}
 	r.restartRecovery()
-	r.storeLaterEpochCommit(report{committed: entryID{committed.Index, committed.Term}, voters: committed.Voters})
-	r.renewRequest()
 }
 
 // canJoinEpoch reports whether a replica that admitEpoch has stopped may proceed without the missing reports.

@@ -337,10 +337,10 @@ func TestRecreate_keepsALeaderWhenAFormerHolderIsAdded(t *testing.T) {
 	require.True(t, addFormerHolderAfterRecreate(t, 3*recreationEpochMargin, 3*recreationEpochMargin))
 }
 
-func TestLearnEpochCommit_stopsADroppedMajorityThatReachesNoSurvivor(t *testing.T) {
+func TestRaiseEpochFloor_stopsADroppedMajorityThatReachesNoSurvivor(t *testing.T) {
 	g, first, second, survivor := recoverBesideRunningMajority(t)
 	for _, n := range g.nodes {
-		n.LearnEpochCommit(survivor.GetCommitted())
+		n.RaiseEpochFloor(model.GetRecoveryEpoch(survivor.GetCommitted().Term))
 	}
 	require.NotZero(t, survivor.getServingTerm())
 	for range 2 {
@@ -348,34 +348,76 @@ func TestLearnEpochCommit_stopsADroppedMajorityThatReachesNoSurvivor(t *testing.
 		g.runTicks(2 * longTicks)
 		require.Zero(t, max(first.getServingTerm(), second.getServingTerm()))
 		g.restartNodes(first, second)
+		// The placement service repeats the call from its cached map. One node that knows the record suffices.
+		first.RaiseEpochFloor(model.GetRecoveryEpoch(survivor.GetCommitted().Term))
 	}
 	g.requireRecoveredHistory(survivor, first, second)
 }
 
-func TestLearnEpochCommit_admitsNoStaleDiskOfTheSurvivor(t *testing.T) {
+func TestRaiseEpochFloor_admitsNoStaleDiskOfTheSurvivor(t *testing.T) {
 	g, stale, first, second := startThreeVoters(t)
 	g.blockLinks(stale, first, second)
 	g.restartNodes(stale)
-	stale.LearnEpochCommit(Position{Index: 9, Term: model.RecoveryEpoch(1).GetFirstTerm(), Voters: []model.NodeID{stale.id}})
+	stale.RaiseEpochFloor(1)
 	g.runTicks(longTicks, stale)
 	require.True(t, stale.isAwaitingReports())
 }
 
 // The placement service refuses a forced recovery if every replica answers and one is a voter in the recorded epoch.
-func TestLearnEpochCommit_leavesNoVoterIfTheSurvivorHasLostThatHistory(t *testing.T) {
-	for survivorIndex := range 2 {
-		g, leader, _, _ := startThreeVoters(t)
-		leader.proposeValue("kept").requireSuccess()
-		for _, n := range g.nodes {
-			n.LearnEpochCommit(Position{Index: 9, Term: model.RecoveryEpoch(1).GetFirstTerm(), Voters: []model.NodeID{g.nodes[survivorIndex].id}})
-		}
-		g.runTicks(2 * longTicks)
-		for _, n := range g.nodes {
-			require.False(t, n.GetStatus().IsVoter && model.GetRecoveryEpoch(n.log.term) > 0, "node %d", n.id)
-			n.ForceRecover()
-		}
-		g.runTicks(2 * longTicks)
-		require.NotZero(t, max(g.nodes[0].getServingTerm(), g.nodes[1].getServingTerm(), g.nodes[2].getServingTerm()))
-		require.Equal(t, []string{"kept"}, g.nodes[2].values)
+func TestRaiseEpochFloor_leavesNoVoterIfTheSurvivorHasLostThatHistory(t *testing.T) {
+	g, leader, _, _ := startThreeVoters(t)
+	leader.proposeValue("kept").requireSuccess()
+	for _, n := range g.nodes {
+		n.RaiseEpochFloor(1)
 	}
+	g.runTicks(2 * longTicks)
+	for _, n := range g.nodes {
+		require.False(t, n.GetStatus().IsVoter && model.GetRecoveryEpoch(n.log.term) > 0, "node %d", n.id)
+		n.ForceRecover()
+	}
+	g.runTicks(2 * longTicks)
+	require.NotZero(t, max(g.nodes[0].getServingTerm(), g.nodes[1].getServingTerm(), g.nodes[2].getServingTerm()))
+	require.Equal(t, []string{"kept"}, g.nodes[2].values)
+}
+
+// No log has the recorded commit, and all three replicas run.
+func TestRaiseEpochFloor_keepsALeaderIfTheSurvivorHasLostThatHistory(t *testing.T) {
+	g, leader, survivor, follower := startThreeVoters(t)
+	leader.proposeValue("kept").requireSuccess()
+	for _, n := range g.nodes {
+		n.RaiseEpochFloor(1)
+	}
+	g.runTicks(2 * longTicks)
+	knownbug.ExpectFailure(t, "the epoch record of a lost history stops a healthy shard", func(t require.TestingT) {
+		require.NotZero(t, max(leader.getServingTerm(), survivor.getServingTerm(), follower.getServingTerm()))
+	})
+}
+
+// One of the two other voters reports.
+func TestRaiseEpochFloor_replacesNoRequiredReport(t *testing.T) {
+	g, intact, stale, outdated := startThreeVoters(t)
+	g.blockLinks(intact, stale, outdated)
+	g.restartNodes(stale)
+	stale.RaiseEpochFloor(1)
+	g.runTicks(longTicks, stale, outdated)
+	require.True(t, stale.isAwaitingReports())
+}
+
+func TestRaiseEpochFloor_changesNoReport(t *testing.T) {
+	_, _, follower, _ := startThreeVoters(t)
+	expected := follower.node.buildReport(follower.shard)
+	follower.RaiseEpochFloor(1)
+	require.Equal(t, expected, follower.node.buildReport(follower.shard))
+	require.Empty(t, follower.node.tombstones)
+}
+
+func TestForceRecover_beginsAnEpochAboveTheRecordedOne(t *testing.T) {
+	const recordedEpoch = model.RecoveryEpoch(2 * model.MaxEpochIncrement)
+	g, first, second, survivor := startThreeVoters(t)
+	g.blockLinks(survivor, first, second)
+	survivor.RaiseEpochFloor(recordedEpoch)
+	g.runTicks(longTicks, survivor)
+	survivor.ForceRecover()
+	g.electLeader(survivor, survivor)
+	require.Greater(t, model.GetRecoveryEpoch(survivor.getServingTerm()), recordedEpoch)
 }

@@ -47,8 +47,10 @@ type Replica struct {
 	transferDeadline uint64
 	election         electionState
 	recovery         *recovery
-	checkpoint       checkpointState
-	snapshot         snapshotState
+	// epochFloor precedes every entry of the epoch of RaiseEpochFloor, and is the minimum of recovery.floor. It is neither stored nor reported.
+	epochFloor entryID
+	checkpoint checkpointState
+	snapshot   snapshotState
 }
 
 // Status describes a replica. Callers do not modify its slices.
@@ -58,7 +60,7 @@ type Status struct {
 	Term, Applied uint64
 	// Voters and Learners are a committed membership, in ascending order.
 	Voters, Learners []model.NodeID
-	// IsVoter is false if the replica is no voter, knows of a change that ends that role, or lacks a known commit of a recovery epoch.
+	// IsVoter is false if the replica is no voter, or knows of a change that ends that role.
 	IsVoter bool
 	// Recovering is set from the replica's start until its log is known to be as up to date as
 	// it may have been before, and while it receives a snapshot.
@@ -73,7 +75,7 @@ func (r *Replica) GetStatus() Status {
 	r.processReady()
 	current := Status{Leader: r.leader, Term: r.log.term, Applied: r.applied, Voters: r.dispatched.Voters,
 		Learners: r.dispatched.Learners, Recovering: r.recovery != nil || r.snapshot.isRunning}
-	current.IsVoter = r.isVoter() && !r.node.tombstones[r.shard].hasEpochCommitAfter(r.log.getLast()) && slices.Contains(r.getLatestVoters(), r.node.config.Self)
+	current.IsVoter = r.isVoter() && !r.isExcludedByLaterEpoch() && slices.Contains(r.getLatestVoters(), r.node.config.Self)
 	if r.leadership != nil {
 		r.visitFollowers(func(f *follower, progress tracker.Progress) {
 			if r.isCaughtUp(f, progress) && !f.peer.isUnhealthy {

@@ -139,12 +139,10 @@ type Update struct {
 	EpochCommits []EpochCommit    `msg:"ec,omitempty"`
 }
 
-// EpochCommit is an entry that Shard has committed in its highest known recovery epoch, and the voters at that entry.
+// EpochCommit has the term of an entry that Shard has committed in its highest known recovery epoch.
 type EpochCommit struct {
-	Shard  model.ShardID  `msg:"s"`
-	Index  uint64         `msg:"i"`
-	Term   uint64         `msg:"t"`
-	Voters []model.NodeID `msg:"o"`
+	Shard model.ShardID `msg:"s"`
+	Term  uint64        `msg:"t"`
 	// Version is the map version that added this record.
 	Version uint64 `msg:"v"`
 }

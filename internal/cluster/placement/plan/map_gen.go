@@ -9,24 +9,15 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *EpochCommit) MarshalMsg(b []byte) (o []byte, err error) {
+func (z EpochCommit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 3
 	// string "s"
-	o = append(o, 0x85, 0xa1, 0x73)
+	o = append(o, 0x83, 0xa1, 0x73)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
-	// string "i"
-	o = append(o, 0xa1, 0x69)
-	o = msgp.AppendUint64(o, z.Index)
 	// string "t"
 	o = append(o, 0xa1, 0x74)
 	o = msgp.AppendUint64(o, z.Term)
-	// string "o"
-	o = append(o, 0xa1, 0x6f)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
-	for za0001 := range z.Voters {
-		o = msgp.AppendUint64(o, uint64(z.Voters[za0001]))
-	}
 	// string "v"
 	o = append(o, 0xa1, 0x76)
 	o = msgp.AppendUint64(o, z.Version)
@@ -61,40 +52,11 @@ func (z *EpochCommit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Shard = model.ShardID(zb0002)
 			}
-		case "i":
-			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Index")
-				return
-			}
 		case "t":
 			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Term")
 				return
-			}
-		case "o":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Voters")
-				return
-			}
-			if cap(z.Voters) >= int(zb0003) {
-				z.Voters = (z.Voters)[:zb0003]
-			} else {
-				z.Voters = make([]model.NodeID, zb0003)
-			}
-			for za0001 := range z.Voters {
-				{
-					var zb0004 uint64
-					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Voters", za0001)
-						return
-					}
-					z.Voters[za0001] = model.NodeID(zb0004)
-				}
 			}
 		case "v":
 			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
@@ -115,8 +77,8 @@ func (z *EpochCommit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *EpochCommit) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + 2 + msgp.Uint64Size
+func (z EpochCommit) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	return
 }
 
@@ -301,11 +263,16 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa2, 0x65, 0x63)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.EpochCommits)))
 			for za0004 := range z.EpochCommits {
-				o, err = z.EpochCommits[za0004].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "EpochCommits", za0004)
-					return
-				}
+				// map header, size 3
+				// string "s"
+				o = append(o, 0x83, 0xa1, 0x73)
+				o = msgp.AppendUint32(o, uint32(z.EpochCommits[za0004].Shard))
+				// string "t"
+				o = append(o, 0xa1, 0x74)
+				o = msgp.AppendUint64(o, z.EpochCommits[za0004].Term)
+				// string "v"
+				o = append(o, 0xa1, 0x76)
+				o = msgp.AppendUint64(o, z.EpochCommits[za0004].Version)
 			}
 		}
 		// string "n"
@@ -432,23 +399,62 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.EpochCommits = make([]EpochCommit, zb0005)
 			}
 			for za0004 := range z.EpochCommits {
-				bts, err = z.EpochCommits[za0004].UnmarshalMsg(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "EpochCommits", za0004)
 					return
 				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "EpochCommits", za0004)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "s":
+						{
+							var zb0007 uint32
+							zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "EpochCommits", za0004, "Shard")
+								return
+							}
+							z.EpochCommits[za0004].Shard = model.ShardID(zb0007)
+						}
+					case "t":
+						z.EpochCommits[za0004].Term, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "EpochCommits", za0004, "Term")
+							return
+						}
+					case "v":
+						z.EpochCommits[za0004].Version, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "EpochCommits", za0004, "Version")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "EpochCommits", za0004)
+							return
+						}
+					}
+				}
 			}
 		case "n":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nodes")
 				return
 			}
-			if cap(z.Nodes) >= int(zb0006) {
-				z.Nodes = (z.Nodes)[:zb0006]
+			if cap(z.Nodes) >= int(zb0008) {
+				z.Nodes = (z.Nodes)[:zb0008]
 			} else {
-				z.Nodes = make([]Node, zb0006)
+				z.Nodes = make([]Node, zb0008)
 			}
 			for za0005 := range z.Nodes {
 				bts, err = z.Nodes[za0005].UnmarshalMsg(bts)
@@ -458,16 +464,16 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "s":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if cap(z.Shards) >= int(zb0007) {
-				z.Shards = (z.Shards)[:zb0007]
+			if cap(z.Shards) >= int(zb0009) {
+				z.Shards = (z.Shards)[:zb0009]
 			} else {
-				z.Shards = make([]Shard, zb0007)
+				z.Shards = make([]Shard, zb0009)
 			}
 			for za0006 := range z.Shards {
 				bts, err = z.Shards[za0006].UnmarshalMsg(bts)
@@ -501,11 +507,7 @@ func (z *Map) Msgsize() (s int) {
 	for za0003 := range z.Requests {
 		s += z.Requests[za0003].Msgsize()
 	}
-	s += 3 + msgp.ArrayHeaderSize
-	for za0004 := range z.EpochCommits {
-		s += z.EpochCommits[za0004].Msgsize()
-	}
-	s += 2 + msgp.ArrayHeaderSize
+	s += 3 + msgp.ArrayHeaderSize + (len(z.EpochCommits) * (7 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize
 	for za0005 := range z.Nodes {
 		s += z.Nodes[za0005].Msgsize()
 	}
@@ -1048,11 +1050,16 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa2, 0x65, 0x63)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.EpochCommits)))
 			for za0006 := range z.EpochCommits {
-				o, err = z.EpochCommits[za0006].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "EpochCommits", za0006)
-					return
-				}
+				// map header, size 3
+				// string "s"
+				o = append(o, 0x83, 0xa1, 0x73)
+				o = msgp.AppendUint32(o, uint32(z.EpochCommits[za0006].Shard))
+				// string "t"
+				o = append(o, 0xa1, 0x74)
+				o = msgp.AppendUint64(o, z.EpochCommits[za0006].Term)
+				// string "v"
+				o = append(o, 0xa1, 0x76)
+				o = msgp.AppendUint64(o, z.EpochCommits[za0006].Version)
 			}
 		}
 	}
@@ -1203,10 +1210,49 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.EpochCommits = make([]EpochCommit, zb0007)
 			}
 			for za0006 := range z.EpochCommits {
-				bts, err = z.EpochCommits[za0006].UnmarshalMsg(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "EpochCommits", za0006)
 					return
+				}
+				for zb0008 > 0 {
+					zb0008--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "EpochCommits", za0006)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "s":
+						{
+							var zb0009 uint32
+							zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "EpochCommits", za0006, "Shard")
+								return
+							}
+							z.EpochCommits[za0006].Shard = model.ShardID(zb0009)
+						}
+					case "t":
+						z.EpochCommits[za0006].Term, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "EpochCommits", za0006, "Term")
+							return
+						}
+					case "v":
+						z.EpochCommits[za0006].Version, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "EpochCommits", za0006, "Version")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "EpochCommits", za0006)
+							return
+						}
+					}
 				}
 			}
 		default:
@@ -1242,9 +1288,6 @@ func (z *Update) Msgsize() (s int) {
 	for za0005 := range z.Requests {
 		s += z.Requests[za0005].Msgsize()
 	}
-	s += 3 + msgp.ArrayHeaderSize
-	for za0006 := range z.EpochCommits {
-		s += z.EpochCommits[za0006].Msgsize()
-	}
+	s += 3 + msgp.ArrayHeaderSize + (len(z.EpochCommits) * (7 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
