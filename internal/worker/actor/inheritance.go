@@ -71,6 +71,9 @@ func (h *Host) openLineage(ctx context.Context, format object.Format, lineage mo
 }
 
 func (h *Host) loadInheritance(ctx context.Context, format object.Format, lineage model.Lineage) (*inheritance, error) {
+	if merged := h.resident.findMergedInheritance(lineage); merged != nil {
+		return merged, nil
+	}
 	inherited := &inheritance{format: format, lineage: lineage, layers: make([]*layer.Layer, 0, len(lineage.Ancestors))}
 	pinLayer := func(snapshot model.Snapshot) *sharedLayer { return h.resident.pinLayer(ctx, snapshot) }
 	// In an exclusive worker, no quota bounds the memory of concurrent loads.
@@ -95,14 +98,17 @@ func (h *Host) loadInheritance(ctx context.Context, format object.Format, lineag
 		if h.isTooLarge(size) {
 			return nil, errLineageTooLarge
 		}
-		if refBytes > maxUnmergedRefBytes && housekeeping.HasExcessRefs(inherited.layers) {
-			h.EvictAll() // Resident actors refer to the whole layers, and no entry accounts for the merged refs.
+		// If the last ancestor needs no flattening, its forks share the layers as that ancestor does.
+		olderLayers := inherited.layers[:min(len(inherited.layers), len(lineage.Ancestors)-1)]
+		if refBytes > maxUnmergedRefBytes && housekeeping.HasExcessRefs(olderLayers) {
+			h.EvictAll() // Resident actors refer to the whole layers.
 			inherited.mergeRefs()
 		}
 	}
-	if inherited.mergedCount == 0 {
-		inherited.refs = layer.InheritRefs(inherited.layers[lineage.RestrictedCount:])
+	if inherited.mergedCount > 0 {
+		return inherited, h.resident.addMergedInheritance(inherited, size-refBytes+inherited.refs.GetInheritedBytes())
 	}
+	inherited.refs = layer.InheritRefs(inherited.layers[lineage.RestrictedCount:])
 	return inherited, nil
 }
 

@@ -104,3 +104,41 @@ func TestHost_loadInheritance_omitsSupersededRefsOfALargeLineage(t *testing.T) {
 	require.Equal(t, expectedRefs, collectRefs(r.openView()))
 	r.pushCommit(mainBranch)
 }
+
+// requireResidentLineages opens the forks twice, and fails if the exclusive worker loads a layer the second time.
+func (n *testNode) requireResidentLineages(forks ...*testRepository) {
+	for range 2 {
+		for _, fork := range forks {
+			fork.openView()
+		}
+		n.observeLayerRequest = func(request *actorapi.InheritRequest) {
+			assert.NotZero(n.t, request.MaxBytes, "the exclusive worker loaded layer %v again", request.Snapshot)
+		}
+	}
+	n.observeLayerRequest = nil
+}
+
+func (r *testRepository) forkWithoutRefs() *testRepository {
+	fork := r.fork()
+	fork.state.Lineage.RestrictedCount, fork.state.Lineage.Root = len(fork.state.Lineage.Ancestors), new(object.ID)
+	return fork
+}
+
+func TestHost_loadInheritance_sharesLayersUnlessTheParentHasExcessRefs(t *testing.T) {
+	const refCount = 7500
+	node := newTestNode(t)
+	parent := node.buildChainOfRefUpdates(3, refCount, longBranchPrefix).fork()
+	tip, _ := parent.openView().Refs.Find("refs/heads/chain")
+	parent.pushAccepted(newMutation(nil, newBranchUpdates(longBranchPrefix, refCount, model.RefUpdate{Old: tip.ID})...))
+	parent.pushAccepted(newMutation(nil, newBranchUpdates("new/"+longBranchPrefix, refCount, model.RefUpdate{New: tip.ID})...))
+	node.requireResidentLineages(parent.fork(), parent.forkWithoutRefs())
+}
+
+func TestHost_loadInheritance_keepsMergedRefsResident(t *testing.T) {
+	node := newTestNode(t)
+	r, newest := buildUnflattenedChain(node.createRepository(), func(*testRepository) {})
+	sibling := r.fork()
+	node.requireResidentLineages(r, sibling)
+	require.Equal(t, collectRefs(newest.openView()), collectRefs(sibling.openView()))
+	require.Empty(t, collectRefs(r.forkWithoutRefs().openView()))
+}

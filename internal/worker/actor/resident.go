@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,11 +29,12 @@ type Statistics struct {
 	EvictionCount   int64
 }
 
-// residentEntry holds either an actor or an inherited layer.
+// residentEntry holds an actor, an inherited layer, or the merged inheritance that ends with that layer.
 type residentEntry struct {
-	actor *actor
-	layer *sharedLayer
-	size  int64
+	actor  *actor
+	layer  *sharedLayer
+	merged *inheritance
+	size   int64
 	// isIdle is set by a sweep and cleared by a use.
 	isIdle bool
 	// pinCount counts the running calls that use the entry.
@@ -81,7 +83,7 @@ func newResidentSet(config Config, objects *odb.Cache) *residentSet {
 func (s *residentSet) subtractEntry(key model.Snapshot, entry *residentEntry) {
 	s.statistics.ResidentBytes -= entry.size
 	s.largeBytes -= entry.getLargeBytes()
-	entry.layer = nil // A running call may still refer to entry.
+	entry.layer, entry.merged = nil, nil // A running call may still refer to entry.
 	if entry.actor != nil {
 		s.statistics.ActorCount--
 	} else if s.layerCount[key.Repo]--; s.layerCount[key.Repo] == 0 {
@@ -175,8 +177,36 @@ func (s *residentSet) addLayer(snapshot model.Snapshot, added *sharedLayer, size
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entry := s.getLayerEntry(snapshot)
-	entry.layer = added
+	entry.layer, entry.merged = added, nil
 	return s.resizeEntry(snapshot, entry, size)
+}
+
+func (s *residentSet) addMergedInheritance(merged *inheritance, size int64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	key := merged.lineage.Ancestors[len(merged.lineage.Ancestors)-1]
+	entry := s.getLayerEntry(key)
+	entry.layer, entry.merged = nil, merged
+	return s.resizeEntry(key, entry, size)
+}
+
+// findMergedInheritance returns the inheritance of lineage if a resident one has the same layers and refs, or nil.
+func (s *residentSet) findMergedInheritance(lineage model.Lineage) *inheritance {
+	if len(lineage.Ancestors) == 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry, found := s.useEntry(lineage.Ancestors[len(lineage.Ancestors)-1])
+	if !found || entry.merged == nil {
+		return nil
+	}
+	merged := *entry.merged
+	if merged.lineage.RestrictedCount != lineage.RestrictedCount || !slices.Equal(merged.lineage.Ancestors, lineage.Ancestors) {
+		return nil
+	}
+	merged.lineage = lineage
+	return &merged
 }
 
 // resizeEntry evicts other entries until the set is within its limits. If pinned entries leave

@@ -45,6 +45,9 @@ func (r Refs) WithMergedAncestor(ancestor *Layer) Refs {
 	return Refs{inherited: appendUnlessEmpty(nil, builder.finish()), totals: ancestor.Totals}
 }
 
+// GetInheritedBytes returns the memory of the inherited entries.
+func (r Refs) GetInheritedBytes() int64 { return (&Layer{runs: r.inherited}).GetRefBytes() }
+
 // IterateDifferences yields the entries of a layer that turns base into r.
 func (r Refs) IterateDifferences(base Refs) iter.Seq[RefEntry] {
 	return func(yield func(RefEntry) bool) {
