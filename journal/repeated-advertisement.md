@@ -5,5 +5,6 @@
 - **Cause:** The gateway repeats a read after a late [term report](term-reports.md), and also if it lacks a [ref run](ref-runs.md). The owner records an advertisement for each call, and the copy consumed the spare one.
 - **Fix:** A forwarded push advertisement uses neither a term report nor cached runs.
 - **Cost:** A ReadIndex round for each, and the whole ref list moves between the nodes. Not measured.
-- **Open:** A call that is repeated after a failover or a broken link can still leave a spare advertisement, which acts like a dry run in the [undecidable case](resent-push-applied-twice.md#what-cannot-be-decided). An advertisement id that the gateway chooses would remove it, and was not built.
-- **Test:** `TestAdvertise_callsTheOwnerOnceForAForwardedPush`.
+- **Second fix:** A call that was repeated after a failover or a broken link still left a spare advertisement. The gateway now chooses the id. A repetition replaces the advertisement with that id, and adds none if a push has consumed it. The owner keeps a token's last 1,024 ids, at 8 bytes each.
+- **Remainder:** A request for the refs that the proxy itself resends equals a dry run, which is the [undecidable case](resent-push-applied-twice.md#what-cannot-be-decided).
+- **Tests:** `TestAdvertise_callsTheOwnerOnceForAForwardedPush` and `TestAdvertise_isRecordedOnceAcrossAFailover`.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"gitfleet/internal/cluster/transport"
@@ -18,8 +19,9 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, pushClie
 	call := shardapi.AdvertiseCall{Target: target, ProtocolVersion: protocolVersion}
 	if pushClient != nil {
 		call.ForPush, call.Client = true, *pushClient
-		// The owner records an advertisement for each call, and a proxy's copy of a push could consume a second one.
-		call.NeedsRunData = pushClient.IsForwarded
+		if pushClient.IsForwarded { // A proxy's copy of a push could consume a second advertisement.
+			call.NeedsRunData, call.AdvertisementID = true, rand.Uint64()|1
+		}
 	}
 	response, err := advertiseWithRuns(call, func(call shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
 		return r.callAdvertise(ctx, call)

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 
@@ -49,7 +50,7 @@ func (l leader) recordPushAdvertisement(ctx context.Context, id model.RepoID, ca
 		return err
 	}
 	isLogged, hasPush := false, false
-	step.AdvertisementID = rand.Uint64() | 1
+	step.AdvertisementID = cmp.Or(call.AdvertisementID, rand.Uint64()|1)
 	l.service.resends.pushers.updateRecord(&step, func(record *pusherRecord) {
 		record.enterTerm(l.term, state.Seq)
 		record.mergeStored(&stored)

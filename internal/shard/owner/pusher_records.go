@@ -11,7 +11,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 )
 
-// maxPusherEntries bounds both the unused advertisements and the pushes of a pusherRecord.
+// maxPusherEntries bounds each list of a pusherRecord.
 const maxPusherEntries = maxQueuedWrites
 
 // pusherKey has the repository's name, because the copy of a push can reach a later repository of that name.
@@ -61,9 +61,13 @@ type pusherRecord struct {
 	newestSeqs [model.FormatOmitted + 1]uint64
 	// unused lists the advertisements that no push has consumed.
 	unused []pushAdvertisement
+	// advertisementIDs also has the consumed advertisements, so that the repetition of their calls adds none.
+	advertisementIDs []uint64
 }
 
-func (r *pusherRecord) estimateBytes() int64 { return int64(320 + 24*cap(r.unused) + 64*cap(r.pushes)) }
+func (r *pusherRecord) estimateBytes() int64 {
+	return int64(344 + 24*cap(r.unused) + 8*cap(r.advertisementIDs) + 64*cap(r.pushes))
+}
 
 func (r *pusherRecord) enterRepository(step *model.PushStep) {
 	if repository := (epochRepository{step.Epoch, step.Repo}); repository != r.repository {
@@ -157,16 +161,23 @@ func (r *pusherRecord) putPush(step *model.PushStep) *receivedPush {
 	return &r.pushes[len(r.pushes)-1]
 }
 
-// applyStep adds an advertisement, or a push that has been applied. A rejected push only consumes its advertisement.
+// applyStep adds or replaces an advertisement, or adds a push that has been applied. A rejected push only consumes its advertisement.
 func (r *pusherRecord) applyStep(step *model.PushStep) {
+	unusedCount := len(r.unused)
+	r.unused = slices.DeleteFunc(r.unused, func(unused pushAdvertisement) bool { return unused.id == step.AdvertisementID })
 	if step.UpdatesHash != 0 {
-		r.unused = slices.DeleteFunc(r.unused, func(unused pushAdvertisement) bool { return unused.id == step.AdvertisementID })
 		if !step.IsRejected {
 			r.putPush(step).isApplied = true
 		}
 		return
 	}
-	r.addAdvertisement(pushAdvertisement{step.AdvertisementID, step.Seq, step.Tag})
+	isRepeated := slices.Contains(r.advertisementIDs, step.AdvertisementID)
+	if !isRepeated {
+		r.advertisementIDs = keepNewest(append(r.advertisementIDs, step.AdvertisementID), maxPusherEntries)
+	}
+	if wasUnused := len(r.unused) < unusedCount; wasUnused || !isRepeated {
+		r.addAdvertisement(pushAdvertisement{step.AdvertisementID, step.Seq, step.Tag})
+	}
 	if step.Tag != model.NoTag && step.TagSeq >= r.tagSeq {
 		r.tag, r.tagSeq = step.Tag, step.TagSeq
 	}

@@ -14,8 +14,8 @@ import (
 func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.AcceptsRuns == false {
 		zb0001Len--
@@ -32,6 +32,10 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Client == (PushClient{}) {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.AdvertisementID == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -111,6 +115,11 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "TermReport")
 			return
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "ai"
+			o = append(o, 0xa2, 0x61, 0x69)
+			o = msgp.AppendUint64(o, z.AdvertisementID)
 		}
 	}
 	return
@@ -224,6 +233,12 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TermReport")
 				return
 			}
+		case "ai":
+			z.AdvertisementID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AdvertisementID")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -242,7 +257,7 @@ func (z *AdvertiseCall) Msgsize() (s int) {
 	for za0001 := range z.KnownRuns {
 		s += z.KnownRuns[za0001].Msgsize()
 	}
-	s += 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 3 + 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.TermReport.Msgsize()
+	s += 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 3 + 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.TermReport.Msgsize() + 3 + msgp.Uint64Size
 	return
 }
 
