@@ -5,7 +5,6 @@ Independent model-run tests of commits fffb84b to a01d1dc reported these. None h
 | Observation | Seen |
 | --- | --- |
 | A node exited without a message around a pause of 1 s. [One possible cause](lost-fatal-message.md) of the silence is fixed | Once |
-| A prune across a failover reported `removed_objects` 0 | Under random faults |
 | Restarted or lagging replicas log a damaged or missing database without a disk fault | By three tests, without an effect on clients |
 | Behind a proxy, a refused push becomes 504, so an import is not retried under overload | Only by reading. The 504 is [deliberate](resent-pushes.md#http-proxies): a refusing gateway cannot ask the owner for an earlier copy |
 

@@ -192,6 +192,17 @@ type Commit struct {
 	Event []byte `msg:"v,omitempty"`
 	// Stages lists the log indexes of the open stages that the commit closes.
 	Stages []uint64 `msg:"g,omitempty"`
+	// CollectionResult, from cluster version 4, is set if Effect has a collection that a client requested.
+	CollectionResult *CollectionResult `msg:"c,omitempty"`
+}
+
+// CollectionResult is what the request with Nonce has removed.
+type CollectionResult struct {
+	Nonce       uint64 `msg:"n"`
+	ObjectCount int64  `msg:"o"`
+	Bytes       int64  `msg:"b"`
+	// Time is that of the last commit. The catalog sets it.
+	Time int64 `msg:"t,omitempty"`
 }
 
 // Push is what the catalog records of an applied push.

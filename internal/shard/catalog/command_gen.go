@@ -211,6 +211,100 @@ func (z *ClonedTips) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CollectionResult) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Time == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o = msgp.AppendUint64(o, z.Nonce)
+		// string "o"
+		o = append(o, 0xa1, 0x6f)
+		o = msgp.AppendInt64(o, z.ObjectCount)
+		// string "b"
+		o = append(o, 0xa1, 0x62)
+		o = msgp.AppendInt64(o, z.Bytes)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendInt64(o, z.Time)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CollectionResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "n":
+			z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonce")
+				return
+			}
+		case "o":
+			z.ObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ObjectCount")
+				return
+			}
+		case "b":
+			z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes")
+				return
+			}
+		case "t":
+			z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CollectionResult) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -2367,8 +2461,8 @@ func (z *Command) Msgsize() (s int) {
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.ExpectedDenyForcePush == false {
 		zb0001Len--
@@ -2389,6 +2483,10 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Stages == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.CollectionResult == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2452,6 +2550,19 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stages)))
 			for za0002 := range z.Stages {
 				o = msgp.AppendUint64(o, z.Stages[za0002])
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "c"
+			o = append(o, 0xa1, 0x63)
+			if z.CollectionResult == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.CollectionResult.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CollectionResult")
+					return
+				}
 			}
 		}
 	}
@@ -2567,6 +2678,23 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "c":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CollectionResult = nil
+			} else {
+				if z.CollectionResult == nil {
+					z.CollectionResult = new(CollectionResult)
+				}
+				bts, err = z.CollectionResult.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CollectionResult")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2591,7 +2719,12 @@ func (z *Commit) Msgsize() (s int) {
 	for za0001 := range z.Pushes {
 		s += z.Pushes[za0001].Msgsize()
 	}
-	s += 2 + msgp.BytesPrefixSize + len(z.Event) + 2 + msgp.ArrayHeaderSize + (len(z.Stages) * (msgp.Uint64Size))
+	s += 2 + msgp.BytesPrefixSize + len(z.Event) + 2 + msgp.ArrayHeaderSize + (len(z.Stages) * (msgp.Uint64Size)) + 2
+	if z.CollectionResult == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CollectionResult.Msgsize()
+	}
 	return
 }
 

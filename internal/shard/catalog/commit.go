@@ -63,6 +63,9 @@ func (c *Catalog) applyCommit(command *Command) error {
 		c.attempts.addRecord(attemptRecord{Nonce: command.Attempts[i].Nonce, Index: c.applied}, push.Result)
 		c.putIdempotencyRecord(push.Idempotency, push.IdempotencyRecord, command.Time)
 	}
+	if commit.CollectionResult != nil {
+		c.addCollectionResult(*commit.CollectionResult, command.Time)
+	}
 	c.addToOutbox(&repository, command)
 	c.putRepository(&repository)
 	c.observer.OnRepositoryChange(&repository)

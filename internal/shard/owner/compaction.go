@@ -78,7 +78,7 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) (*actora
 // rewritePacks runs actorapi.Compact on the repository's current version, with the request that configure
 // completes, and submits the result. The actor ignores a result whose input has been replaced.
 // Unless requester is nil, the result is committed only if its token has not been revoked.
-func (l leader) rewritePacks(id model.RepoID, isMajor bool, requester *shardapi.Target, configure func(*model.Repository, *actorapi.StageRequest) error) (*actorapi.StageResponse, error) {
+func (l leader) rewritePacks(id model.RepoID, isMajor bool, requester *shardapi.CollectCall, configure func(*model.Repository, *actorapi.StageRequest) error) (*actorapi.StageResponse, error) {
 	waiting, err := l.replica.GetLiveRepository(id)
 	if err != nil {
 		return nil, err
@@ -111,6 +111,6 @@ func (l leader) rewritePacks(id model.RepoID, isMajor bool, requester *shardapi.
 	if err != nil || len(response.PendingPack) == 0 {
 		return response, err
 	}
-	_, err = l.shard.writes.submit(id, &queuedWrite{stage: s, requester: requester, mergedRows: response.Rows, mutation: actorapi.Mutation{PendingPack: response.PendingPack}}, l.shard.runBatch)
+	_, err = l.shard.writes.submit(id, &queuedWrite{stage: s, requester: requester, removed: response, mergedRows: response.Rows, mutation: actorapi.Mutation{PendingPack: response.PendingPack}}, l.shard.runBatch)
 	return response, err
 }

@@ -92,7 +92,18 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	if err != nil {
 		return nil, err
 	}
-	removed, err := l.collectGarbage(ctx, repository.State.ID, call.IsImmediate, &call.Target)
+	getResult := func(c *catalog.Catalog) catalog.CollectionResult {
+		return c.GetCollectionResult(call.Nonce, time.Now().UnixMilli())
+	}
+	before, err := replica.QueryCatalog(l.replica, getResult) // The attempt log may drop it during a long collection.
+	if err != nil {
+		return nil, err
+	}
+	removed, err := l.collectGarbage(ctx, repository.State.ID, call.IsImmediate, call)
+	if err != nil {
+		return nil, err
+	}
+	after, err := replica.QueryCatalog(l.replica, getResult) // An earlier call may have been running.
 	if err != nil {
 		return nil, err
 	}
@@ -105,15 +116,15 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	}
 	forkCount, forkNames, err := l.findRetainingForks(ctx, collected)
 	return &shardapi.CollectResponse{
-		RemovedObjectCount: removed.RemovedObjectCount, RemovedBytes: removed.RemovedBytes, SizeBytes: collected.SizeBytes,
-		RetainingForkCount: forkCount, RetainingForkNames: forkNames,
+		RemovedObjectCount: max(before.ObjectCount+removed.RemovedObjectCount, after.ObjectCount), RemovedBytes: max(before.Bytes+removed.RemovedBytes, after.Bytes),
+		SizeBytes: collected.SizeBytes, RetainingForkCount: forkCount, RetainingForkNames: forkNames,
 	}, err
 }
 
 // collectGarbage removes the unreachable objects of a repository: with isImmediate all of them, and
 // otherwise those whose retention has ended. ctx only bounds the wait for another collection.
 // requester is nil for housekeeping.
-func (l leader) collectGarbage(ctx context.Context, id model.RepoID, isImmediate bool, requester *shardapi.Target) (removed *actorapi.StageResponse, err error) {
+func (l leader) collectGarbage(ctx context.Context, id model.RepoID, isImmediate bool, requester *shardapi.CollectCall) (removed *actorapi.StageResponse, err error) {
 	running := &runningCollection{finished: make(chan struct{})}
 	for {
 		other, isBusy := l.shard.collections.LoadOrStore(id, running)
@@ -142,7 +153,7 @@ func (l leader) collectGarbage(ctx context.Context, id model.RepoID, isImmediate
 }
 
 // attemptCollection returns nil if the result was outdated when it was to be committed.
-func (l leader) attemptCollection(id model.RepoID, isImmediate bool, requester *shardapi.Target, running *runningCollection) (*actorapi.StageResponse, error) {
+func (l leader) attemptCollection(id model.RepoID, isImmediate bool, requester *shardapi.CollectCall, running *runningCollection) (*actorapi.StageResponse, error) {
 	running.minOrdinal.Store(nil)
 	<-l.startCompaction(id, minorCompaction) // These only wait for the compactions that are running.
 	<-l.startCompaction(id, majorCompaction)

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 
 	"gitfleet/internal/model"
@@ -24,7 +25,9 @@ func (l leader) serveCollectionOnce(ctx context.Context, call *shardapi.CollectC
 			return stored.IdempotencyRecord, err
 		}
 		hasRun = true
-		response, err := l.serveCollection(ctx, call)
+		keyed := *call
+		keyed.Nonce = binary.BigEndian.Uint64(call.Idempotency.Key[:]) ^ binary.BigEndian.Uint64(call.Idempotency.Fingerprint[:])
+		response, err := l.serveCollection(ctx, &keyed)
 		if err != nil {
 			return nil, err
 		}

@@ -179,7 +179,7 @@ func (l leader) addPushConditions(command *catalog.Command, repository *model.Re
 			command.Commit.ExpectedMaxBytes = &repository.MaxBytes
 			l.requireToken(command, &write.call.Request.Target)
 		} else if write.requester != nil {
-			l.requireToken(command, write.requester)
+			l.requireToken(command, &write.requester.Target)
 		}
 	}
 }
@@ -208,6 +208,9 @@ func (l leader) newCommitCommand(state *model.RepoState, batch []*queuedWrite, p
 		}
 		if write.stage != nil {
 			commit.Stages = append(commit.Stages, write.stage.id.Index)
+		}
+		if write.requester != nil && write.requester.Nonce != 0 && prepared.Change.Collection != nil && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
+			commit.CollectionResult = &catalog.CollectionResult{Nonce: write.requester.Nonce, ObjectCount: write.removed.RemovedObjectCount, Bytes: write.removed.RemovedBytes}
 		}
 		if isApplied && write.call != nil {
 			request := &write.call.Request

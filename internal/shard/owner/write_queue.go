@@ -25,7 +25,9 @@ type queuedWrite struct {
 	// call is nil for a compaction.
 	call *shardapi.PushCall
 	// requester is set for a collection that a client has requested.
-	requester *shardapi.Target
+	requester *shardapi.CollectCall
+	// removed describes the pack of a compaction or collection.
+	removed *actorapi.StageResponse
 	// stage is nil for a small push.
 	stage *stage
 	// origin is set for the push of a Git client once it has reached a batch.

@@ -17,6 +17,9 @@ type CollectCall struct {
 	// IsImmediate also selects the objects whose retention has not ended.
 	IsImmediate bool
 	Idempotency *model.Idempotency `msg:",omitempty"`
+	// Nonce, unless it is 0, is equal in the repetitions of a call, which also report what the earlier ones removed.
+	// With Idempotency, the owner derives it from that.
+	Nonce uint64 `msg:",omitempty"`
 }
 
 // FindShard implements Routable.

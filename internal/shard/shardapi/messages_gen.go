@@ -633,12 +633,16 @@ func (z *ChangeCall) Msgsize() (s int) {
 func (z *CollectCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Idempotency == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Nonce == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -667,6 +671,11 @@ func (z *CollectCall) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Nonce"
+			o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+			o = msgp.AppendUint64(o, z.Nonce)
 		}
 	}
 	return
@@ -719,6 +728,12 @@ func (z *CollectCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Nonce":
+			z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonce")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -739,6 +754,7 @@ func (z *CollectCall) Msgsize() (s int) {
 	} else {
 		s += z.Idempotency.Msgsize()
 	}
+	s += 6 + msgp.Uint64Size
 	return
 }
 
