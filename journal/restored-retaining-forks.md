@@ -8,7 +8,8 @@ An independent model-run test of backups found three cases in which `retaining_f
 - **Cause:** A backup does not record which version such a fork pinned. The restore gave it the parent's current version, which follows every collection.
 - **Fix:** Version 0 of the restored parent represents its collected versions, and such a fork pins that too.
 - **Tests:** `TestRestore_countsAFlattenedForkThatRetainsPrunedObjects` and `TestRestore_countsARetainingForkThatPrecededTheFirstWriteOfItsParent`.
-- **Cost:** Such a parent can count too many forks: those that flattened it after its collections, and those that are older than its collected versions.
+- **Cost:** Such a parent can count too many forks: those that flattened it after its collections.
+- **Regression:** An independent model-run review found that the range then covered every older fork. It now has a gap after version 0, which needs cluster version 4 (`TestRestore_doesNotCountAForkThatPrecededThePrunedCommit`).
 
 ## A backup that overlapped a prune
 

@@ -112,3 +112,37 @@ func (c *staleRecordCluster) CallBackupOperation(ctx context.Context, operation 
 	records[0] = c.firstRecord
 	return records.MarshalMsg(nil)
 }
+
+func TestRestore_doesNotCountAForkThatPrecededThePrunedCommit(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/empty"})
+	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/early"})
+	f.pushFile(tree, "team/base", inlineBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/retaining"})
+	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+	require.Equal(t, []string{"team/retaining"}, f.pruneNow("team/base").RetainingForkNames)
+	f.createBackup(f.admin)
+	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"}).Failures)
+	require.Equal(t, []string{"copy/retaining"}, f.pruneNow("copy/base").RetainingForkNames)
+}
+
+func TestPrune_knownIssueOmitsTheForksOfACopiedMerge(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/child"})
+	secretCommit := f.pushFile(tree, "team/base", inlineBytes)
+	_, err := f.admin.CreateMerge(t.Context(), "team/child", api.MergeRequest{SourceRepo: "team/base", SourceRef: "main", Strategy: api.StrategyMerge})
+	require.NoError(t, err)
+	f.forkRepository("team/child", api.ForkRequest{Name: "team/grandchild"})
+	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+	names := f.pruneNow("team/base").RetainingForkNames
+	require.True(t, f.isCommitReadable("team/grandchild", secretCommit))
+	knownbug.ExpectFailure(t, "retaining_forks omits a fork whose merge copied the objects", func(t require.TestingT) {
+		require.Equal(t, []string{"team/child", "team/grandchild"}, names)
+	})
+}

@@ -116,6 +116,9 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 		return nil, err
 	}
 	if call.Repository != nil {
+		if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+			call.Repository.State.Collected.Gaps = nil
+		}
 		if err := l.pinImportedLineage(ctx, call); err != nil {
 			return nil, err
 		}

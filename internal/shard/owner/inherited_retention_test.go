@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -58,6 +59,15 @@ func TestSetInheritedRetention_listsWhatAFlattenedAncestorDropped(t *testing.T) 
 	for _, targets := range []*model.TargetList{request.FormerTargets[1], inherited} {
 		require.Contains(t, []*model.TargetList{{IDs: []object.ID{commit}}, {IsUnknown: true}}, targets, "the list is unknown if a call of the flattening timed out")
 	}
+}
+
+func TestListFormerTargets_knownIssueOmitsThoseOfARestoredRepository(t *testing.T) {
+	t.Parallel()
+	l := startRoutedCluster(t).waitForLeader(1)
+	id := addRecord(t, l, model.Repository{Origin: &model.VersionMapping{Source: model.Snapshot{Seq: 2}, Restored: model.Snapshot{Seq: 1}}})
+	targets, err := l.listFormerTargets(t.Context(), &checkLayerCall{Layer: model.Snapshot{Repo: id, Seq: 1}})
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "a backup omits the former targets of refs", func(t require.TestingT) { require.True(t, targets.IsUnknown) })
 }
 
 func TestAncestorStates_isRestrictionExpired_needsAnExpiredDescendantOfTheSource(t *testing.T) {

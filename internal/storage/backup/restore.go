@@ -379,6 +379,9 @@ func (r *restoration) translateCollected(source *model.RepoState, versions []mod
 	translated := translateRange(source.Collected, versions, currentSeq)
 	entry, err := r.plan.layerlessParents.getValue(string(source.ID[:]))
 	if entry != nil && !source.Collected.IsZero() {
+		if translated.Start > 1 {
+			translated.Gaps = slices.Insert(translated.Gaps, 0, model.SeqRange{Start: 1, End: translated.Start})
+		}
 		translated.Start, translated.End = 0, max(translated.End, 1)
 	}
 	return translated, err
