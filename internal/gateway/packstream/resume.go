@@ -27,7 +27,8 @@ var ErrPlanChanged = status.Errorf(status.Unavailable, "the new plan yields a di
 
 // ReplanFunc opens a new plan for the request of a stream whose extent has become unreadable.
 // Planning is deterministic, so it yields the same pack while the version of the first plan is readable.
-type ReplanFunc func() (*Stream, error)
+// With skipsFirstVersion, it plans on the current version of the repository.
+type ReplanFunc func(skipsFirstVersion bool) (*Stream, error)
 
 // Send writes the pack to w, in band-1 frames if sideBand is set, without a final flush
 // packet. A pack below 256 KB takes one Write. If an extent is lost and replan is not nil, Send
@@ -38,24 +39,32 @@ func (s *Stream) Send(w io.Writer, sideBand bool, replan ReplanFunc) error {
 	if s.sendHotPack(out, sideBand) {
 		return out.writer.err
 	}
-	backoff := ReplanBackoff
+	backoff, skipsFirstVersion := ReplanBackoff, false
 	for {
 		sentBefore := out.writer.sent
 		err := s.sendPack(out, sideBand)
 		if out.writer.sent != sentBefore {
 			backoff.Reset()
 		}
-		if err == nil || out.writer.err != nil || replan == nil || !backoff.Wait(s.ctx) {
+		if err == nil || out.writer.err != nil || replan == nil {
 			return err
 		}
-		if replanErr := s.replacePlan(replan); replanErr != nil {
+		if !backoff.Wait(s.ctx) {
+			if skipsFirstVersion || s.ctx.Err() != nil {
+				return err
+			}
+			// A plan whose extents a compaction has removed still opens if their first chunks are cached.
+			skipsFirstVersion = true
+			backoff.Reset()
+		}
+		if replanErr := s.replacePlan(replan, skipsFirstVersion); replanErr != nil {
 			return errors.Join(err, fmt.Errorf("resume after %d bytes: %w", out.writer.sent.size, replanErr))
 		}
 	}
 }
 
-func (s *Stream) replacePlan(replan ReplanFunc) error {
-	replacement, err := replan()
+func (s *Stream) replacePlan(replan ReplanFunc, skipsFirstVersion bool) error {
+	replacement, err := replan(skipsFirstVersion)
 	if err != nil {
 		return err
 	}

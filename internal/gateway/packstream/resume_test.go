@@ -17,7 +17,6 @@ const resumedPackBytes = 4 * chunkfile.ReadaheadChunks * chunkfile.ChunkBytes
 func (f *fixture) openDamagedStream(t *testing.T, content []byte) *Stream {
 	stream, err := New(f.origin).Open(t.Context(), f.writePlan(t, content, true))
 	require.NoError(t, err)
-	t.Cleanup(stream.Close)
 	filetest.FlipBit(t, stream.files[0].Path(), int64(len(content)-1))
 	return stream
 }
@@ -36,7 +35,9 @@ func TestStream_Send_resumesOnlyWithEqualBytes(t *testing.T) {
 		"other first byte": {append([]byte{^content[0]}, content[1:]...), ErrPlanChanged},
 	} {
 		var actual bytes.Buffer
-		err := f.openDamagedStream(t, content).Send(&actual, true, func() (*Stream, error) {
+		stream := f.openDamagedStream(t, content)
+		t.Cleanup(stream.Close)
+		err := stream.Send(&actual, true, func(bool) (*Stream, error) {
 			require.NotZero(t, actual.Len())
 			return f.Open(t.Context(), f.writePlan(t, test.rebuilt, true))
 		})
@@ -53,5 +54,21 @@ func TestStream_Send_doesNotReplanAfterWriteError(t *testing.T) {
 	defer stream.Close()
 	reader, writer := io.Pipe()
 	require.NoError(t, reader.Close())
-	require.Equal(t, io.ErrClosedPipe, stream.Send(writer, true, func() (*Stream, error) { return nil, ErrPlanChanged }))
+	require.Equal(t, io.ErrClosedPipe, stream.Send(writer, true, func(bool) (*Stream, error) { return nil, ErrPlanChanged }))
+}
+
+func TestStream_Send_skipsTheFirstVersionIfItsPlansMakeNoProgress(t *testing.T) {
+	f, content := newFixture(t), filetest.GenerateContent(resumedPackBytes)
+	var expected, actual bytes.Buffer
+	_, err := f.sendPlan(f.writePlan(t, content, true), &expected, true)
+	require.NoError(t, err)
+	stream := f.openDamagedStream(t, content)
+	defer stream.Close()
+	require.NoError(t, stream.Send(&actual, true, func(skipsFirstVersion bool) (*Stream, error) {
+		if !skipsFirstVersion {
+			return f.openDamagedStream(t, content), nil
+		}
+		return f.Open(t.Context(), f.writePlan(t, content, true))
+	}))
+	require.True(t, bytes.Equal(expected.Bytes(), actual.Bytes()))
 }

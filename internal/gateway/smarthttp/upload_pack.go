@@ -51,7 +51,9 @@ func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) (un
 			err = e.reservation.BeginTransfer(ctx, int64(result.Msgsize()))
 		}
 	}
-	replan := func() (*packstream.Stream, error) { return e.replanFetch(ctx, call, result) }
+	replan := func(skipsFirstVersion bool) (*packstream.Stream, error) {
+		return e.replanFetch(ctx, call, result, skipsFirstVersion)
+	}
 	switch sentPrefix := stopKeepalives(); {
 	case sentPrefix != nil:
 		return nil, e.finishSlowFetch(sentPrefix, result, stream, replan, err)
@@ -107,8 +109,8 @@ func (e *exchange) planFetch(ctx context.Context, call shardapi.FetchCall) (*act
 }
 
 // replanFetch is the packstream.ReplanFunc of a request that was answered with previous.
-func (e *exchange) replanFetch(ctx context.Context, call shardapi.FetchCall, previous *actorapi.FetchResponse) (*packstream.Stream, error) {
-	if previous.Version != nil {
+func (e *exchange) replanFetch(ctx context.Context, call shardapi.FetchCall, previous *actorapi.FetchResponse, skipsFirstVersion bool) (*packstream.Stream, error) {
+	if previous.Version != nil && !skipsFirstVersion {
 		resumed := call
 		resumed.ResumedVersion = previous.Version
 		if stream, err := e.openRepeatedPlan(ctx, resumed, previous); err == nil {
