@@ -23,7 +23,8 @@ A fix has to compute new deltas between the remaining objects, which a merge can
 shows it with a limit of 100 KiB.
 
 A fourth found that a cut was priced at the object's uncompressed size. A log file of half the spare quota was never cut, and after 4,300 pushes go-git refused the clone.
-At each 50th delta, a merge now deflates such an object to measure it. Cost: up to 64 MiB of extra compression in a merge. The test is `TestMerge_cutsAChainIfTheCompressedObjectFitsItsLimits`.
+From a depth of 2,000, at each 50th delta, a merge now deflates such an object to measure it. Cost: up to 64 MiB of extra compression in a merge. The test is `TestMerge_cutsAChainIfTheCompressedObjectFitsItsLimits`.
+The first version cut from a depth of 50. An independent model-run review found that those cuts filled a quota of 1 MB after 384 kB of pushes.
 
 Open: a chain still grows if the compressed object exceeds half of the spare quota. A forced cut would exceed the quota or fail the compaction, which blocks pushes.
 The test is `TestMerge_knownIssueKeepsALongChainWithoutSpareQuota`.

@@ -19,6 +19,9 @@ const (
 	// MaxDepth is the depth at which a merge cuts a delta chain, including its part in older packs, as far as
 	// its Limits allow. Without it, every thin push would lengthen the chain of the root tree.
 	MaxDepth = 50
+	// MaxDepthNearQuota replaces MaxDepth if only the compressed object fits Limits.MaxCutBytes. Each cut
+	// uses quota, and go-git accepts a depth of 4,095.
+	MaxDepthNearQuota = 40 * MaxDepth
 	// After maxCutBytes, a merge cuts no further chain.
 	maxCutBytes = 64 << 20
 	depthBits   = 16
@@ -317,7 +320,7 @@ func (m *merger) addGrowth(location odb.Location, addedBytes int64) {
 func (m *merger) chooseCut(location, base odb.Location, size int64) bool {
 	depth := m.getDepth(base)
 	isAffordable := m.cutBytes < maxCutBytes && size <= m.limits.MaxCutBytes-m.cutBytes
-	if !isAffordable && depth >= MaxDepth && depth%MaxDepth == 0 && m.cutBytes < maxCutBytes && !m.cutBases.Contains(base) {
+	if !isAffordable && depth >= MaxDepthNearQuota && depth%MaxDepth == 0 && m.cutBytes < maxCutBytes && !m.cutBases.Contains(base) {
 		isAffordable = m.fitsCompressed(location, size)
 	}
 	return depth >= MaxDepth && isAffordable && m.cutBases.Add(base) || depth >= pack.MaxDeltaDepth

@@ -144,8 +144,8 @@ func measureMergedDepth(t *testing.T, store *odb.Store, spareBytes int64) (depth
 }
 
 func TestMerge_cutsAChainIfTheCompressedObjectFitsItsLimits(t *testing.T) {
-	store, _ := newDeltaFanStoreOfContent(t, make([]byte, 20_000), 3*repack.MaxDepth, 0)
-	require.Equal(t, repack.MaxDepth, measureMergedDepth(t, store, 4000))
+	store, _ := newDeltaFanStoreOfContent(t, make([]byte, 5000), repack.MaxDepthNearQuota+repack.MaxDepth, 0)
+	require.Equal(t, repack.MaxDepthNearQuota, measureMergedDepth(t, store, 9000))
 }
 
 func TestMerge_knownIssueKeepsALongChainWithoutSpareQuota(t *testing.T) {
