@@ -17,6 +17,7 @@ derivation, and `maxDeriveWaitCount` counts for each worker, so it never refuses
 
 **Fix of the blocking.** A call that has waited 100 ms for a derivation moves to an exclusive worker
 (`TestHost_Fetch_releasesDedicatedWorkerWhileItWaitsForADerivation`). On four cores, the slowest small push took 0.17 s instead of 12.1 s, and the clones 37 s instead of 30 s.
+An independent model-run review measured a further cost: a moved shallow clone queues behind the full clones of its baseline's other forks, and took up to 4.2 s instead of 0.9 s.
 
 **Decision.** The default stays. The fault and load tests above were not repeated with this fix, and at 2 GiB the setting exceeds the node's memory plan.
 
