@@ -18,3 +18,10 @@ An independent model-run test of backups found three cases in which `retaining_f
 - **Fix:** The search visits each pinned version up to `Origin.Restored.Seq`. Marking those versions as collected in the restore would report retaining forks without any prune.
 - **Test:** `TestRestore_countsTheRetainingForkOfABackupThatOverlappedAPrune`.
 - **Cost:** A collection of a restored repository loads up to one layer for each of those versions. It was not measured. The fork from after the first prune is counted too.
+
+## Open: a flattened descendant of deleted forks
+
+- **Symptom:** An independent model-run review restored a chain whose intermediate forks were deleted. A prune of the ancestor counted no fork, while the last one served the secret. Release 5c1499f does the same.
+- **Cause:** A restore pins the layers of a lineage and the parent. The flattening removed the ancestor's layer, and the deleted parent has no record that leads to it.
+- **Not built:** A backup would have to record the nearest live ancestor of each fork, which changes its format and does not help existing backups.
+- **Test:** `TestRestore_knownIssueOmitsAFlattenedDescendantOfDeletedForks`.

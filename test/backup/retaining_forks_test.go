@@ -146,3 +146,27 @@ func TestPrune_knownIssueOmitsTheForksOfACopiedMerge(t *testing.T) {
 		require.Equal(t, []string{"team/child", "team/grandchild"}, names)
 	})
 }
+
+func TestRestore_knownIssueOmitsAFlattenedDescendantOfDeletedForks(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 2), testcluster.NewWorkTree(t)
+	getName := func(namespace string, depth int) string { return fmt.Sprint(namespace, "/level-", depth) }
+	const lastDepth = actorapi.MaxAncestors + 2
+	var commits []string
+	f.Nodes[0].CreateRepository(getName("team", 0))
+	for depth := range lastDepth {
+		commits = append(commits, f.pushFile(tree, getName("team", depth), inlineBytes))
+		f.forkRepository(getName("team", depth), api.ForkRequest{Name: getName("team", depth+1)})
+	}
+	for depth := 2; depth < lastDepth; depth++ {
+		require.NoError(t, f.admin.PurgeRepository(t.Context(), getName("team", depth)))
+	}
+	f.createBackup(f.admin)
+	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"}).Failures)
+	tree.RunGit("push", "--force", f.getRemote(getName("copy", 1)), commits[0]+":main")
+	names := f.pruneNow(getName("copy", 1)).RetainingForkNames
+	require.True(t, f.isCommitReadable(getName("copy", lastDepth), commits[1]))
+	knownbug.ExpectFailure(t, "retaining_forks omits a flattened descendant after a restore", func(t require.TestingT) {
+		require.Contains(t, names, getName("copy", lastDepth))
+	})
+}
