@@ -23,5 +23,6 @@ The actor keeps a Bloom filter of those commits, so most landings read only the 
 | Compare more than four copies with one author header and message | With fixed dates and one message, each landing would need a trial merge for every earlier one, and refusing instead would stop such a client at its fifth |
 
 Cost: an actor's first landing walks up to 10,000 commits beyond the last replayed one, and reads those from a day before its author time on. The filter takes at most 1.5 MB. A deliberate cherry-pick needs another message.
+Each fork pays that once. With 60,000 replayed commits in the last day, an independent model-run test measured 19 s for the slowest of 100 concurrent first landings on 4 cores, against 0.21 s before. With 10,000 commits and 38 forks it was 0.44 s against 0.04 s. A bound on the walk would let reverted changes land again.
 
 Tests: `TestLanding/reapplied`, `/attributes` and `/reordered`, and `TestHost_Prepare_refusesAReappliedCommitFarBehindTheTip`. `TestHost_Prepare_keepsARevertOfAnOldLanding` has the expected failures.

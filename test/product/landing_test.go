@@ -84,6 +84,8 @@ func TestLanding(t *testing.T) {
 		"duplicate":   testLandingAcceptsARepeatedChangeThatWasNotUndone,
 		"reordered":   testLandingKeepsTheRevertOfAReordering,
 		"pulls":       testLandingKeepsARevertAfterEveryKindOfPull,
+		"restored":    testLandingAcceptsAMergeAfterTheRevertOfARevert,
+		"renamed":     testLandingKeepsTheRevertOfADeletionInARenamedFile,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
 		"sizes":       testLandingAcceptsEveryPackSize,

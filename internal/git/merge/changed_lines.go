@@ -84,6 +84,7 @@ func (w *Workspace) hashChangedLines(parent, commit odb.Location) (sum uint64, e
 func (w *Workspace) retainsChangedLines(parent, commit, later odb.Location) (bool, error) {
 	// Each element is the growth of a line's number in commit, and after it.
 	growths, pathHashes := map[uint64]*[2]int{}, map[uint64]bool{}
+	hasRemovedFile := false
 	for stage, commits := range [...][2]odb.Location{{parent, commit}, {commit, later}} {
 		isSelected := func(path string) bool {
 			hash := maphash.String(commitSeed, path)
@@ -104,11 +105,12 @@ func (w *Workspace) retainsChangedLines(parent, commit, later odb.Location) (boo
 			}
 		}
 		err := w.visitChangedFiles(commits[0], commits[1], isSelected, func(oldContent, newContent []byte) error {
+			hasRemovedFile = hasRemovedFile || stage == 1 && len(newContent) == 0 // Its lines may have another path.
 			countLines(oldContent, -1)
 			countLines(newContent, 1)
 			return nil
 		})
-		if err != nil || max(len(growths), len(pathHashes)) == maxCountedEntries {
+		if err != nil || hasRemovedFile || max(len(growths), len(pathHashes)) == maxCountedEntries {
 			return false, err
 		}
 	}

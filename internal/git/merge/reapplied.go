@@ -7,7 +7,6 @@ import (
 	"hash/maphash"
 	"maps"
 	"math"
-	"slices"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
@@ -179,34 +178,6 @@ func (w *Workspace) checkDifferentChanges(commit, landed odb.Location) error {
 		return err
 	}
 	return newRefusal("commit %.12s reapplies %.12s, which has landed and was undone; drop it, or change its message to land it again",
-		w.store.GetID(commit), w.store.GetID(landed))
-}
-
-// checkMergedOriginal refuses commit if landed is its copy, tip has lost that change, and every descendant of commit
-// among added has it. A merging `git pull` restores the change in this way, because the copy and its revert cancel each other.
-func (w *Workspace) checkMergedOriginal(commit, landed, tip odb.Location, added []odb.Location) error {
-	identity, err := w.readIdentity(landed)
-	if err != nil || !slices.Contains(identity.origins, w.store.GetID(commit)) {
-		return err
-	}
-	landedParents, err := w.newWalker().AppendParents(nil, landed)
-	if err != nil || len(landedParents) != 1 {
-		return err
-	}
-	if isRetained, err := w.retainsChange(landedParents[0], landed, tip); isRetained || err != nil {
-		return err
-	}
-	for _, later := range slices.Backward(added) {
-		if isDescendant, err := w.newWalker().HasAncestor(later, commit); err != nil {
-			return err
-		} else if !isDescendant {
-			continue
-		}
-		if isRetained, err := w.retainsChange(landedParents[0], landed, later); !isRetained || err != nil {
-			return err
-		}
-	}
-	return newRefusal("merged commit %.12s reapplies %.12s, which has landed and was undone; rebase and drop it, or change its message to land it again",
 		w.store.GetID(commit), w.store.GetID(landed))
 }
 
