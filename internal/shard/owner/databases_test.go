@@ -259,9 +259,10 @@ func TestFetchSnapshot_installsTheVersionsOfItsCatalog(t *testing.T) {
 				<-resumed.Done()
 			})
 			var fetch errgroup.Group
+			var install func() error
 			fetch.Go(func() (err error) {
 				for !isRequested.Load() && t.Context().Err() == nil { // A dial can time out on a busy machine.
-					_, _, err = follower.getReplica().FetchSnapshot(t.Context(), proxy)
+					_, install, err = follower.getReplica().FetchSnapshot(t.Context(), proxy)
 				}
 				return err
 			})
@@ -271,7 +272,8 @@ func TestFetchSnapshot_installsTheVersionsOfItsCatalog(t *testing.T) {
 			require.Error(t, repodb.Verify(owner.directory, version))
 			resume()
 			require.NoError(t, fetch.Wait())
-			require.NoError(t, repodb.Verify(filepath.Join(follower.directory, "repos", "incoming-1", "copies"), version))
+			require.NoError(t, install())
+			require.NoError(t, repodb.Verify(follower.directory, version))
 			waitUntil(t, func() bool {
 				retained, _ := os.ReadDir(filepath.Join(owner.directory, "repos", "tmp"))
 				return len(retained) == 0
@@ -294,19 +296,31 @@ func TestFetchSnapshot_getsALaterCheckpointIfTheSourceHasPrunedAVersion(t *testi
 
 	require.NoError(t, repodb.Remove(follower.directory, target.ID))
 	var position multiraft.Position
+	var install func() error
 	waitUntil(t, func() bool {
-		position, _, err = follower.getReplica().FetchSnapshot(t.Context(), owner.network.Self())
+		position, install, err = follower.getReplica().FetchSnapshot(t.Context(), owner.network.Self())
 		return err == nil
 	})
 	require.Greater(t, position.Index, prunedIndex)
+	require.NoError(t, install())
+	require.NoError(t, repodb.Verify(follower.directory, latest))
 }
 
 // pushRowExtents makes count pushes that a checkpoint cannot append to the journal.
 func (n *testNode) pushRowExtents(target shardapi.Target, tip object.ID, count int) object.ID {
+	return n.pushRandomFiles(target, tip, count, 2*model.MaxInlinePackBytes)
+}
+
+// pushRandomFiles makes count pushes, each with one incompressible file of fileBytes.
+func (n *testNode) pushRandomFiles(target shardapi.Target, tip object.ID, count, fileBytes int) object.ID {
+	content := make([]byte, fileBytes)
 	for range count {
-		push := newPushCall(target, tip, 3000)
-		requireCall(n, shardapi.Push, push)
-		tip = push.Request.Updates[0].New
+		_, _ = rand.Read(content)
+		var builder gittest.PackBuilder
+		push := newPushCall(target, tip, 0)
+		tip = builder.AddCommit(content, tip)
+		push.Request.Updates[0].New, push.Request.Pack = tip, builder.Encode()
+		require.Empty(n.t, requireCall(n, shardapi.Push, push).Result)
 	}
 	return tip
 }
@@ -315,16 +329,8 @@ func TestCheckpoint_storesEveryBatchOfEffects(t *testing.T) {
 	t.Parallel()
 	n := startSingleOwner(t)
 	target := n.createTarget("a/b")
-	var tip object.ID
-	content := make([]byte, model.MaxInlinePackBytes-1024)
-	for range (5 << 20) / len(content) { // A batch has 4 MiB.
-		_, _ = rand.Read(content)
-		var builder gittest.PackBuilder
-		push := newPushCall(target, tip, 0)
-		tip = builder.AddCommit(content, tip)
-		push.Request.Updates[0].New, push.Request.Pack = tip, builder.Encode()
-		require.Empty(t, requireCall(n, shardapi.Push, push).Result)
-	}
+	const fileBytes = model.MaxInlinePackBytes - 1024
+	n.pushRandomFiles(target, object.ID{}, (5<<20)/fileBytes, fileBytes) // A batch has 4 MiB.
 	version := n.getState(target).GetSnapshot()
 	require.NoError(t, n.runCheckpoint(n))
 	require.NoError(t, repodb.Verify(n.directory, version))
