@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -66,12 +67,38 @@ func (r *Replica) repairDatabase(ctx context.Context, id model.RepoID, damage er
 		if r.rewindDatabase(ctx, id) {
 			return nil, nil
 		}
-		slog.Error("replacing a damaged repository database", "repository_id", id, "error", damage)
 		err := r.replaceAndUpdateDatabase(ctx, model.Snapshot{Repo: id, Seq: logged.FirstSeq - 1})
-		repairCounter.RecordResult(err)
+		if err == nil || errors.Is(err, errDatabaseLost) || !r.isReleaseCommitted(ctx, id) {
+			slog.Error("replacing a damaged repository database", "repository_id", id, "error", damage)
+			repairCounter.RecordResult(err)
+		}
 		return nil, err
 	})
 	return err
+}
+
+// isReleaseCommitted reports whether some replica has applied the release of id. A replica that has not lacks
+// the database without damage if the source of its snapshot had, or if it restarted during the checkpoint that removed the file.
+func (r *Replica) isReleaseCommitted(ctx context.Context, id model.RepoID) bool {
+	appliedIndex, err := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex)
+	if err != nil {
+		return false
+	}
+	return slices.ContainsFunc(r.config.Directory.GetReplicas(r.id), func(node model.NodeID) bool {
+		if node == r.config.Network.Self() {
+			return false
+		}
+		ctx, cancel := context.WithTimeout(ctx, transport.ShortTimeout)
+		defer cancel()
+		// No database reaches this seq, so node sends only an error.
+		_, err := r.copyDatabase(ctx, node, model.Snapshot{Repo: id, Seq: math.MaxInt64}, appliedIndex, r.config.DataDirectory)
+		return status.GetCode(err) == status.NotFound
+	}) || r.isReleased(id)
+}
+
+func (r *Replica) isReleased(id model.RepoID) bool {
+	_, err := r.getLoggedEffects(id)
+	return status.GetCode(err) == status.NotFound
 }
 
 // replaceAndUpdateDatabase also restores what concurrent checkpoints have added to the replaced file.
@@ -266,7 +293,7 @@ func (r *Replica) removeDatabase(id model.RepoID) error {
 // removeDatabaseIfReleased follows a write outside a checkpoint, which may have created the file
 // after the checkpoint that removed it.
 func (r *Replica) removeDatabaseIfReleased(id model.RepoID) {
-	if _, err := r.getLoggedEffects(id); status.GetCode(err) != status.NotFound {
+	if !r.isReleased(id) {
 		return
 	}
 	if err := r.removeDatabase(id); err != nil {
