@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -129,4 +130,26 @@ func TestService_CompleteMove_needsExactlyTheTargetOfThatMove(t *testing.T) {
 	require.False(t, s.hasCompletedMove(newMove(4, 1)))
 	addLearner(t, group)
 	require.False(t, tryComplete(newMove(4, 1)))
+}
+
+// A failed node that only the leader hears is not demoted, and may never become a copy.
+func TestService_ListRequiredCopies_omitsTheFailedVoterThatAPromotionReplaces(t *testing.T) {
+	s, _, _ := startSingleVoter(t, nil)
+	listCopies := func(action plan.Action, voters, target nodeIDs, deadNodes ...model.NodeID) nodeIDs {
+		current := new(plan.Map)
+		for id := model.NodeID(1); id <= 5; id++ {
+			node := plan.Node{Liveness: plan.Live}
+			node.ID = id
+			if slices.Contains(deadNodes, id) {
+				node.Liveness = plan.Dead
+			}
+			current.Nodes = append(current.Nodes, node)
+		}
+		s.Directory.view.Store(&mapView{Map: current})
+		return s.listRequiredCopies(target, plan.Group{Voters: voters}, plan.Step{Action: action, Node: 4})
+	}
+	require.Equal(t, nodeIDs{1, 2, 4}, listCopies(plan.Promote, nodeIDs{1, 2, 3}, nodeIDs{1, 2, 4}, 3))
+	require.Equal(t, nodeIDs{1, 2, 3, 4}, listCopies(plan.Promote, nodeIDs{1, 2, 3}, nodeIDs{1, 2, 4}, 2), "node 2 is in the target")
+	require.Len(t, listCopies(plan.Promote, nodeIDs{1, 2, 3}, nodeIDs{1, 4, 5}, 2, 3), 3, "a majority must be copies")
+	require.Equal(t, nodeIDs{1, 2, 3}, listCopies(plan.RemoveReplica, nodeIDs{1, 2, 3, 4}, nodeIDs{1, 2, 5}, 3))
 }

@@ -220,7 +220,21 @@ func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multir
 		}
 		return changeVoters(ctx, step.Node)
 	}
-	return s.Copies.GuardMembership(ctx, shard, state.GetVotersAfter(step), func() error { return changeVoters(ctx, step.Node) })
+	return s.Copies.GuardMembership(ctx, shard, s.listRequiredCopies(record.Replicas, state, step), func() error { return changeVoters(ctx, step.Node) })
+}
+
+// listRequiredCopies returns the voters after step that must be copies. A promotion beyond len(target) voters omits one
+// failed voter outside target: while the leader still hears it, it is not demoted, but it may never become a copy.
+func (s *Service) listRequiredCopies(target []model.NodeID, state plan.Group, step plan.Step) []model.NodeID {
+	voters, view := state.GetVotersAfter(step), s.getMap()
+	index := slices.IndexFunc(voters, func(voter model.NodeID) bool {
+		node := view.GetNode(voter)
+		return node != nil && node.Liveness != plan.Live && !slices.Contains(target, voter)
+	})
+	if step.Action != plan.Promote || len(voters) <= len(target) || index < 0 {
+		return voters
+	}
+	return slices.Concat(voters[:index], voters[index+1:])
 }
 
 func (s *Service) newReplicaRequest(shard model.ShardID) *replicaRequest {
