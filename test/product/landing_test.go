@@ -86,6 +86,7 @@ func TestLanding(t *testing.T) {
 		"pulls":       testLandingKeepsARevertAfterEveryKindOfPull,
 		"restored":    testLandingAcceptsAMergeAfterTheRevertOfARevert,
 		"renamed":     testLandingKeepsTheRevertOfADeletionInARenamedFile,
+		"merges":      testLandingKeepsARevertAfterAMergingPullWithLaterChanges,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
 		"sizes":       testLandingAcceptsEveryPackSize,
