@@ -1,9 +1,16 @@
-# The map's epoch record admitted a stale disk
+# Stopping a dropped history with the map's epoch record: undone
 
-- **Found by** an independent model-run test of [that record](returning-majority.md#any-node-can-tell-them). No release had it.
-- **Symptom:** Long after a forced recovery, its survivor restarted on a disk from before it, voted without the other voters' reports, and acknowledged pushes were lost.
-- **Cause:** The record named the survivor as the only voter, and those voters replaced the nodes whose reports a replica needs.
-- **First attempt:** A replica ignored a record that named it. A second independent test lost pushes again: with the old disk of another node after the survivor was drained, and with a record that a tombstone passed on.
-- **Fix:** The record has only a term. It only raises the floor of votes, in memory, and no report carries it. A starting node applies its cached map before it accepts connections.
-- **Cost:** A replica that has the record still follows a leader of the dropped history until that one has the map too.
-- **Tests:** `TestRaiseEpochFloor_admitsNoStaleDiskOfTheSurvivor`, `TestRaiseEpochFloor_replacesNoRequiredReport`, `TestRaiseEpochFloor_changesNoReport`.
+The aim was that [returning nodes](returning-majority.md) learn of a forced recovery from any node, not only from a survivor.
+A separate independent model-run test broke each of three versions on running clusters. No release had any of them.
+
+| Commit | Design | What failed |
+| --- | --- | --- |
+| 33ea098 | The record has a commit and its voters, and counts as a survivor's report | **Lost pushes.** Those voters replaced the nodes whose reports a starting replica needs, so the survivor's old disk admitted itself. The record of a history that was lost later also stopped healthy shards, and `force-recover` refused them |
+| d0186ab | A replica ignores a record that names it | **Lost pushes** with the old disk of another node, and with a record that a tombstone passed on. A later recovery could also choose an epoch below the record, which stopped its new replicas |
+| 20b8583 | The record has only a term, and only refuses votes | No loss. But the record of a lost history still stopped healthy shards. After a forced removal `force-recover` refused them, and after a move of the shards no command repaired them |
+
+The old bug needs an operator who starts two dropped disks, against the instructions, while no survivor is reachable.
+The last version could leave intact shards unusable for good after the documented fallback to older disks. So it was removed, with its unit tests.
+The record now only gives `recreate-shard` a lower bound for its epoch.
+
+A further attempt has to tell a lost history from one whose holders are down. Only the operator knows that, so a recovery would have to withdraw the record explicitly.

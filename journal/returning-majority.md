@@ -32,21 +32,20 @@ The vote fence compared indexes of different epochs, which blocked the election 
 
 **Tests:** `TestForceRecover_returningMajorityDoesNotReplaceTheRecoveredHistory`, `TestForceRecover_restartedMajorityElectsNoLeaderWhileTheSurvivorIsUnreachable` and those after it.
 
-## Any node can tell them
+## What other nodes can tell them
 
-The argument below holds only if the two hear from nobody. They also served beside other running nodes while the survivor was down, because only holders of the shard knew of the recovery.
+The argument below holds only if the two hear from nobody. They also serve beside other running nodes while the survivor is down, because only holders of the shard tell them of the recovery.
 And two of five nodes renewed each other's [key lease](returning-node-accepts-retired-token.md).
 
-- From cluster version 4, a shard's leader reports a commit of its epoch, and the placement map records it. A replica of an earlier epoch then stops leading, and votes for no log below that epoch.
+- From cluster version 4, a shard's leader reports a commit of its epoch, and the placement map records it. Stopping the replicas of earlier epochs with that record [failed three times and was undone](epoch-record-admits-stale-disk.md), so that case is open.
 - A starting node that has replicas and no placement leader asks up to 16 members for their maps. A leader of a dropped shard 0 fetches the later map of a node that reports to it.
 - A node answers clients only after it has exchanged maps with the placement leader, a node that has a lease, or a majority of those members.
 
 **Cost:** Half of the nodes or fewer, without a placement leader, answer 503 once they have all restarted or been paused, until more nodes start or shard 0 is force-recovered.
 An independent model-run test showed that with two of four nodes. An exact half cannot be exempt, because the other half can have the placement leader.
 A tie-break by node id would thus accept retired keys. `TestService_ConfirmKeys_succeedsInHalfOfTheNodesWithoutTheSystemShard` is the expected failure.
-The map has the epoch about a second after the recovery, if shard 0 has a leader. A returning replica does not wait for the map, so another node's request can reach it first.
 
-**Tests:** `TestForceRecover_returningMajorityLearnsOfItFromANodeWithoutAReplica`, `TestRaiseEpochFloor_stopsADroppedMajorityThatReachesNoSurvivor`, `TestService_ConfirmKeys_failsInAMinorityWithoutTheSystemShard`.
+**Tests:** `TestForceRecover_returningMajorityLearnsOfItFromANodeWithoutAReplica` (a known failure), `TestService_ConfirmKeys_failsInAMinorityWithoutTheSystemShard`.
 
 ## Serving before any contact cannot be prevented
 

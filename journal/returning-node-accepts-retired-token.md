@@ -13,7 +13,7 @@ An exchange of maps begins the lease, and heartbeats extend it. Without it a req
 The status and the recovery of shards are exempt, and so is the sole voter of a recovered shard.
 
 Cost: a clock read in each request, and one placement round before the first request after a pause of 5 s. Nodes that return together
-[begin no lease for each other](returning-majority.md#any-node-can-tell-them). Remaining: nodes that keep running behind a partition extend each other's lease.
+[begin no lease for each other](returning-majority.md#what-other-nodes-can-tell-them). Remaining: nodes that keep running behind a partition extend each other's lease.
 They cannot tell that from the loss of the other nodes, after which they have to serve. `TestService_ConfirmKeys_failsInAMinorityThatKeptItsLease` is the expected failure. A grace period under 5 s leaves a gap of the difference.
 
 Test: `TestSecretRotation_pausedNodeAppliesNoRequestOfExpiredToken`.

@@ -127,11 +127,6 @@ func (g *Group) GetCommitted() (committed Position) {
 	return committed
 }
 
-// RaiseEpochFloor stops a replica of a history that a recovery has dropped; see core.Replica.RaiseEpochFloor.
-func (g *Group) RaiseEpochFloor(epoch model.RecoveryEpoch) {
-	g.host.executor.submitAndWait(func() { g.replica.RaiseEpochFloor(epoch) })
-}
-
 // AddLearner adds node as a learner, unless it is a member. Only the leader changes the
 // membership, one node at a time; Unavailable asks the caller to retry later.
 func (g *Group) AddLearner(ctx context.Context, node model.NodeID) error {

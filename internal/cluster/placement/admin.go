@@ -98,16 +98,13 @@ func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 	holders := view.Shards[shard].ListHolders()
 	observed := s.observeHolders(ctx, view.Map, shard)
 	survivors := observed.replicas[shard]
-	canBeElected := func(replica replicaState) bool {
-		return replica.HasData && !replica.IsNonVoter && model.GetRecoveryEpoch(replica.Term) >= view.GetShardEpoch(shard)
-	}
 	switch leader := findLeader(survivors); {
 	case leader != nil && !leader.HasAllExtents:
 		_, err := callLeader(ctx, s, shard, acceptExtentLossMethod, s.newReplicaRequest(shard))
 		return err
 	case leader != nil:
 		return status.Errorf(status.Conflict, "shard %d has the leader %s and needs no recovery", shard, s.Directory.GetNodeName(leader.Node))
-	case len(survivors) == len(holders) && slices.ContainsFunc(survivors, canBeElected):
+	case len(survivors) == len(holders) && slices.ContainsFunc(survivors, func(replica replicaState) bool { return replica.HasData && !replica.IsNonVoter }):
 		return status.Errorf(status.Conflict, "all %d replicas of shard %d are reachable and will elect a leader", len(holders), shard)
 	case !slices.ContainsFunc(survivors, hasData):
 		return cmp.Or(observed.checkHoldersKnown(view.Map, shard),

@@ -78,7 +78,6 @@ func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) err
 			return err
 		}
 		s.Receiver.applyUpdate(response.Update)
-		s.stopDroppedReplicas()
 		s.Receiver.nodeSignal.Notify()
 	}
 	s.Directory.updatePendingRequests(response.PendingRequests...)

@@ -6,8 +6,8 @@ import (
 	"gitfleet/internal/model"
 )
 
-// The map records each shard's recovery epoch. So any node can tell returning replicas that their history was
-// dropped, and a recreated shard starts above its lost epochs. See journal/returning-majority.md.
+// The map records each shard's recovery epoch, so that a recreated shard starts above its lost epochs.
+// See journal/tombstone-stops-recreated-shard.md.
 
 // appendEpochCommit appends an entry of group if this node leads it in an epoch that view lacks.
 func appendEpochCommit(commits []plan.EpochCommit, view *mapView, shard model.ShardID, group *multiraft.Group) []plan.EpochCommit {
@@ -28,13 +28,4 @@ func listNewEpochCommits(current *plan.Map, reports map[model.NodeID]*report) (c
 		}
 	}
 	return commits
-}
-
-// stopDroppedReplicas stops the local replicas whose epoch is below that in the cached map.
-func (s *Service) stopDroppedReplicas() {
-	for _, commit := range s.getMap().EpochCommits {
-		if group := s.Host.GetGroup(commit.Shard); group != nil {
-			group.RaiseEpochFloor(model.GetRecoveryEpoch(commit.Term))
-		}
-	}
 }

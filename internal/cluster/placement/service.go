@@ -125,7 +125,6 @@ func Start(config Config) *Service {
 	recordRequestMethod.Handle(mux, s.handleRecordRequest)
 
 	s.Directory.recordAnnouncement(s.Identity)
-	s.stopDroppedReplicas() // The node accepts no peer connection yet.
 	s.tasks.Go(func() { s.runLoop(ctx, s.Receiver.nodeSignal, s.runNodeRound) })
 	s.tasks.Go(func() { s.runLoop(ctx, s.leaderSignal, s.runLeaderRound) })
 	s.tasks.Go(func() { s.runKeyLeaseExtension(ctx) })

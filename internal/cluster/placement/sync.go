@@ -18,7 +18,6 @@ const callTimeout = 3 * time.Second
 
 // runNodeRound refreshes the cached map and reconciles the local replicas with it.
 func (s *Service) runNodeRound(ctx context.Context) {
-	s.stopDroppedReplicas()
 	s.restoreVoters(ctx, s.getMap()) // The calls below can take seconds after a failure.
 	if s.stopIfDuplicate(ctx) {
 		return
@@ -67,7 +66,6 @@ func (s *Service) sendReport(ctx context.Context) error {
 		return err
 	}
 	s.Receiver.applyUpdate(response.Update)
-	s.stopDroppedReplicas()
 	s.renewKeyLease(sentAt)
 	lastReportGauge.SetToCurrentTime()
 	return nil

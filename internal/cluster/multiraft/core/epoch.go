@@ -14,7 +14,7 @@ import (
 // that committed entries may have been dropped.
 func (r *Replica) beginEpoch() {
 	increment := model.RecoveryEpoch(1 + r.node.random.Uint64N(model.MaxEpochIncrement))
-	r.log.term = (model.GetRecoveryEpoch(max(r.getHighestReportedTerm(), r.epochFloor.term)) + increment).GetFirstTerm()
+	r.log.term = (model.GetRecoveryEpoch(r.getHighestReportedTerm()) + increment).GetFirstTerm()
 }
 
 // recreationEpochMargin exceeds the increments of 16 recoveries that the caller of Recreate does not know of.
@@ -53,17 +53,6 @@ func (r *Replica) restartRecovery() {
 	if previous != nil {
 		r.recovery.isForced, r.recovery.exempted, r.recovery.reports = previous.isForced, previous.exempted, previous.reports
 	}
-}
-
-// RaiseEpochFloor makes a replica whose term is below epoch stop leading, and vote only for logs that reach epoch.
-// It never changes which reports admit the replica. The caller repeats the call.
-func (r *Replica) RaiseEpochFloor(epoch model.RecoveryEpoch) {
-	if r.processReady(); r.isClosed || r.isRewriting() || r.snapshot.isInstalling || r.log.getLast().index == 0 ||
-		epoch <= model.GetRecoveryEpoch(max(r.node.buildReport(r.shard).term, r.epochFloor.term)) {
-		return
-	}
-	r.epochFloor = entryID{term: epoch.GetFirstTerm()}
-	r.restartRecovery()
 }
 
 // canJoinEpoch reports whether a replica that admitEpoch has stopped may proceed without the missing reports.

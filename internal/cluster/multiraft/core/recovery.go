@@ -177,11 +177,8 @@ func (r *Replica) evaluateReports() {
 }
 
 // isCommitMissingFromVoters reports whether a committed entry is in no reported log of a voter. Only a learner,
-// which cannot campaign, or a lost node then has it.
+// which cannot campaign, then has it.
 func (r *Replica) isCommitMissingFromVoters(newest report, floor entryID) bool {
-	if floor.isBefore(r.epochFloor) && r.log.getLast().isBefore(r.epochFloor) {
-		return true
-	}
 	hasCommit := slices.Contains(newest.voters, r.node.config.Self) && !r.log.getLast().isBefore(newest.committed)
 	return !hasCommit && floor.isBefore(newest.committed)
 }
@@ -189,9 +186,6 @@ func (r *Replica) isCommitMissingFromVoters(newest report, floor entryID) bool {
 func (r *Replica) setFloor(floor entryID) {
 	if committed := r.node.tombstones[r.shard].committed; r.isExcludedByLaterEpoch() && floor.isBefore(committed) {
 		floor = committed
-	}
-	if floor.isBefore(r.epochFloor) {
-		floor = r.epochFloor
 	}
 	r.recovery.floor = floor
 }

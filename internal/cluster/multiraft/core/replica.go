@@ -47,10 +47,8 @@ type Replica struct {
 	transferDeadline uint64
 	election         electionState
 	recovery         *recovery
-	// epochFloor precedes every entry of the epoch of RaiseEpochFloor, and is the minimum of recovery.floor. It is neither stored nor reported.
-	epochFloor entryID
-	checkpoint checkpointState
-	snapshot   snapshotState
+	checkpoint       checkpointState
+	snapshot         snapshotState
 }
 
 // Status describes a replica. Callers do not modify its slices.
