@@ -13,6 +13,7 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -141,4 +142,44 @@ func TestHost_loadInheritance_keepsMergedRefsResident(t *testing.T) {
 	node.requireResidentLineages(r, sibling)
 	require.Equal(t, collectRefs(newest.openView()), collectRefs(sibling.openView()))
 	require.Empty(t, collectRefs(r.forkWithoutRefs().openView()))
+}
+
+// The OOM kill needs a cgroup and depends on the garbage collector, so this sums the memory that the last load needs.
+func TestHost_loadInheritance_fitsRenamedRefsInAnExclusiveWorker(t *testing.T) {
+	const runtimeBytes = 80 << 20 // GOMEMLIMIT of an exclusive worker.
+	node := newTestNode(t)
+	r := node.createRepository()
+	tip := r.pushCommit(mainBranch)
+	names := make([]string, 99_999)
+	for generation, refCount := range []int{len(names), 75_000, len(names)} {
+		var updates []model.RefUpdate
+		for index := range refCount {
+			if generation > 0 {
+				updates = append(updates, model.RefUpdate{Name: names[index], Old: tip})
+			}
+			names[index] = fmt.Sprintf("refs/heads/results/%d%063d", generation, index)
+			updates = append(updates, model.RefUpdate{Name: names[index], New: tip})
+		}
+		for batch := range slices.Chunk(updates, 100_000) {
+			r.pushAccepted(newMutation(nil, batch...))
+		}
+		r = r.fork()
+	}
+	node.restartHosts()
+	var retainedBytes int64
+	node.observeLayerRequest = func(*actorapi.InheritRequest) {
+		runtime.GC()
+		retainedBytes = 0
+		for _, ancestor := range r.state.Lineage.Ancestors {
+			retainedBytes += node.exclusiveHost.findDeltaBase(ancestor.Repo).GetRefBytes()
+		}
+	}
+	inherited, err := runCall(t.Context(), node.exclusiveHost, func(h *Host, ctx context.Context, state *model.RepoState) (*inheritance, error) {
+		return h.loadInheritance(ctx, state.Format, state.Lineage)
+	}, &r.state)
+	require.NoError(t, err)
+	require.Len(t, inherited.layers, 3)
+	knownbug.ExpectFailure(t, "the first read of a fork whose ancestors renamed their refs exceeds the memory of a worker", func(t require.TestingT) {
+		require.LessOrEqual(t, retainedBytes+layerCopyCount*inherited.layers[2].GetRefBytes(), int64(runtimeBytes))
+	})
 }
