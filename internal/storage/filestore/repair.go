@@ -45,11 +45,11 @@ func (s *Store) startReplacement(id model.ExtentID) {
 func (s *Store) startRepair(id model.ExtentID, repair func() error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.repairing[id] {
+	if s.repairing[id] || s.lifetime.Err() != nil {
 		return
 	}
 	s.repairing[id] = true
-	go func() {
+	s.background.Go(func() {
 		if err := repair(); err != nil {
 			slog.Warn("repair extent", "extent", id, "error", err)
 		}
@@ -58,7 +58,7 @@ func (s *Store) startRepair(id model.ExtentID, repair func() error) {
 			defer s.mutex.Unlock()
 			delete(s.repairing, id)
 		})
-	}()
+	})
 }
 
 // checkReplaceable returns a *durable.VersionError if the stored file of id is of a later release.

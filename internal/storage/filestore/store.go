@@ -86,7 +86,9 @@ func Open(directory string, network *transport.Network, nodes model.Directory) (
 
 // Close stops background work and closes the files that are not in use.
 func (s *Store) Close() {
+	s.mutex.Lock() // Orders each startRepair before Wait or after the end of lifetime.
 	s.endLifetime()
+	s.mutex.Unlock()
 	s.background.Wait()
 	s.closeFiles(func(model.ExtentID, *chunkfile.File) bool { return true })
 	s.removeTransfers(time.Now().Add(transferRetention))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -258,4 +259,22 @@ func TestRetire_isCancelledByAPullDuringTheSweep(t *testing.T) {
 	require.NoError(t, store.Pull(t.Context(), testID, testExtent))
 	store.removeIfExpired(testID, time.Now().Add(time.Hour))
 	require.True(t, store.Has(testID))
+}
+
+func TestClose_waitsForRepairsAndStartsNoMore(t *testing.T) {
+	store := startStores(t)[0]
+	var completedCount atomic.Int32
+	repair := func() error {
+		<-store.lifetime.Done()
+		time.Sleep(20 * time.Millisecond) // A Close that does not wait returns meanwhile.
+		completedCount.Add(1)
+		return nil
+	}
+	store.startRepair(testID, repair)
+	store.Close()
+	require.EqualValues(t, 1, completedCount.Load())
+
+	store.startRepair(testID.Stage().NewExtentID(1), repair)
+	store.background.Wait()
+	require.EqualValues(t, 1, completedCount.Load())
 }
