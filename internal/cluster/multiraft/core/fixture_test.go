@@ -26,7 +26,6 @@ type testGroup struct {
 	nodes          []*testNode
 	bootCount      uint64
 	clusterVersion model.ClusterVersion
-	failsDials     bool
 	queue          []testBatch
 	// blockedLinks holds the senders and receivers whose batches are lost.
 	blockedLinks map[[2]model.NodeID]bool
@@ -64,6 +63,7 @@ type testNode struct {
 	// shrinkOffset is where the log ended at the last call of Shrink.
 	shrinkOffset       uint64
 	deferredBatchCount int
+	failsDials         bool
 
 	values  []string
 	fetched testState
@@ -360,6 +360,6 @@ type testRead struct{ outcome *testOutcome }
 
 func (r testRead) Complete(_ uint64, err error) { r.outcome.Complete(nil, err) }
 
-func (n *testNode) CanDial(model.NodeID) bool { return !n.group.failsDials }
+func (n *testNode) CanDial(model.NodeID) bool { return !n.failsDials }
 
 func (n *testNode) GetClusterVersion() model.ClusterVersion { return n.group.clusterVersion }

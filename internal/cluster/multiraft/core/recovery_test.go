@@ -148,7 +148,7 @@ func TestRecovery_reportsNoLossOfAnEntryThatOnlyTheLeaderHasTruncated(t *testing
 
 func TestDemotion_sparesAVoterThatAnotherVoterHears(t *testing.T) {
 	g, leader, silent, third := startThreeVoters(t)
-	g.failsDials = true
+	leader.failsDials = true
 	g.blockLinks(leader, silent)
 	g.runTicks(2 * idleTicks)
 	require.Len(t, leader.GetStatus().Voters, 3)
