@@ -38,8 +38,7 @@ The argument below holds only if the two hear from nobody. They also serve besid
 And two of five nodes renewed each other's [key lease](returning-node-accepts-retired-token.md).
 
 - From cluster version 4, a shard's leader reports a commit of its epoch, and the placement map records it. Stopping the replicas of earlier epochs with that record [failed three times and was undone](epoch-record-admits-stale-disk.md), so that case is open.
-- A starting node that has replicas and no placement leader asks up to 16 members for their maps. A leader of a dropped shard 0 fetches the later map of a node that reports to it.
-- A node answers clients only after it has exchanged maps with the placement leader, a node that has a lease, or a majority of those members.
+- A node answers clients only after it has exchanged maps with the placement leader, a node that has a lease, or a majority of up to 16 members.
 
 **Cost:** Half of the nodes or fewer, without a placement leader, answer 503 once they have all restarted or been paused, until more nodes start or shard 0 is force-recovered.
 An independent model-run test showed that with two of four nodes. An exact half cannot be exempt, because the other half can have the placement leader.

@@ -48,9 +48,6 @@ func TestForceRecover_returningMajorityLearnsOfItFromANodeWithoutAReplica(t *tes
 
 	d.survivor.Kill()
 	startNodes(d.lost...)
-	for _, node := range d.lost {
-		d.waitForCachedEpoch(node)
-	}
 	// On a busy machine, the election can take longer than the observation.
 	knownbug.AllowFailure(t, "returning nodes serve a dropped history beside a node that knows of the recovery", func(t require.TestingT) {
 		for deadline := time.Now().Add(4 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {

@@ -1,13 +1,11 @@
 package placement
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 )
 
@@ -49,25 +47,4 @@ func TestService_ConfirmKeys_succeedsInAMajorityWithoutTheSystemShard(t *testing
 		_, err := returning.ConfirmKeys(t.Context())
 		return err == nil
 	}, time.Minute, time.Millisecond)
-}
-
-func TestService_runNodeRound_pollsNoSampleOnANodeWithoutReplicas(t *testing.T) {
-	t.Parallel()
-	const nodeCount = 16
-	services, _ := startEmptyNodes(t, nodeCount, false)
-	var nodes []plan.Node
-	for _, s := range services {
-		require.NoError(t, s.Close())
-		nodes = append(nodes, plan.NewNode(s.Identity))
-	}
-	for _, s := range services {
-		s.Directory.mutex.Lock()
-		s.Directory.setMap(plan.NewMap("test", nodes, 0))
-		s.Directory.mutex.Unlock()
-	}
-	starting := services[slices.IndexFunc(services, func(s *Service) bool { return len(s.getMap().localShards) == 0 })]
-	starting.hasSynced.Store(false)
-	starting.runNodeRound(t.Context())
-	starting.tasks.Wait()
-	require.LessOrEqual(t, len(starting.Network.ChooseConnectedPeers(nodeCount)), plan.ReplicationFactor+discoveryPeerCount)
 }

@@ -53,3 +53,13 @@ func TestService_ConfirmKeys_succeedsInHalfOfTheNodesWithoutTheSystemShard(t *te
 	knownbug.ExpectFailure(t, "half of the nodes answer 503 without a placement leader", func(t require.TestingT) { require.NoError(t, err) })
 	require.ErrorContains(t, err, "reaches too few other nodes")
 }
+
+// The only survivor of that recovery is lost, so the running history of shard 0 is the only one.
+func TestService_discardsTheCachedMapOfALostRecovery(t *testing.T) {
+	t.Parallel()
+	s := startSystemShard(t)[0]
+	s.Receiver.applyUpdate(s.getMap().NewEpoch())
+	knownbug.ExpectFailure(t, "the map of a lost recovery replaces the current one", func(t require.TestingT) {
+		require.Eventually(t, func() bool { return s.getMap().CountEpochs() == 0 }, 5*time.Second, 10*time.Millisecond)
+	})
+}

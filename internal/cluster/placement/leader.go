@@ -72,12 +72,6 @@ func (s *Service) handleReport(ctx context.Context, received *report) (*reportRe
 	if err := s.admitNode(ctx, &received.CallerInfo); err != nil {
 		return nil, err
 	}
-	// Only a forced recovery that dropped this leader's history gives the caller a map of a later epoch.
-	if callerMap := (plan.Map{Version: received.CallerInfo.MapVersion}); callerMap.CountEpochs() > s.getMap().CountEpochs() {
-		if err := s.fetchMap(ctx, s.Network.Seed(received.CallerInfo.Identity.Address)); err != nil {
-			return nil, status.Errorf(status.Unavailable, "node %s cannot fetch the later map of its caller: %v", s.Identity.Name, err)
-		}
-	}
 	reportCounter.Inc()
 	previous := s.leader.storeReport(term, received)
 	if previous == nil || previous.CallerInfo.Identity != received.CallerInfo.Identity ||

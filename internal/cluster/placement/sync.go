@@ -29,11 +29,6 @@ func (s *Service) runNodeRound(ctx context.Context) {
 	hasPeerAnswered, isCutOff := false, false
 	if err != nil {
 		slog.Debug("placement report failed", "error", err)
-		// The peer that discoverMap chooses may have missed the same recovery. A node without replicas has no history
-		// to stop, so it opens these connections only when ConfirmKeys needs them.
-		if !s.hasSynced.Load() && len(s.getMap().localShards) > 0 {
-			s.tasks.Go(func() { s.renewKeyLeaseByMajority(ctx) })
-		}
 		hasPeerAnswered = s.discoverMap(ctx)
 		isCutOff = !hasPeerAnswered && s.hearsNoPeer()
 	}
