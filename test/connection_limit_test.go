@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -49,10 +50,17 @@ func TestConnectionLimit_evictedRequestsGetARetryableRefusal(t *testing.T) {
 		"probe body":   startRequest(push + "Content-Length: 4\r\n"),
 		"REST body":    startRequest("POST /v1/repos HTTP/1.1\r\nHost: h\r\n" + fields),
 	}
+	partialCopy := sendText(push + "X-Forwarded-For: 192.0.2.1\r\n" + fields)
 	for range 4 * connectionLimit {
 		_, err := sendText("GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n").ReadByte()
 		require.NoError(t, err)
 	}
+	copyResponse, err := http.ReadResponse(partialCopy, nil)
+	require.NoError(t, err)
+	defer copyResponse.Body.Close()
+	knownbug.ExpectFailure(t, "a resent push whose head has not arrived gets 429", func(t require.TestingT) {
+		require.Equal(t, http.StatusGatewayTimeout, copyResponse.StatusCode)
+	})
 	for name, reader := range readers {
 		t.Run(name, func(t *testing.T) {
 			response, err := http.ReadResponse(reader, nil)

@@ -11,11 +11,13 @@ import (
 	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/limiter"
+	"gitfleet/internal/support/status"
 )
 
 var (
-	encodedRefusal = encodeLastResponse(refusalHeader, refusalBody)
-	filterRefusals = errorCounters.WithLabelValues(advertiseMetrics.name, strconv.Itoa(refusalHeader.StatusCode))
+	encodedRefusal  = encodeLastResponse(refusalHeader, refusalBody)
+	encodedEviction = encodeEvictionResponse()
+	filterRefusals  = errorCounters.WithLabelValues(advertiseMetrics.name, strconv.Itoa(refusalHeader.StatusCode))
 )
 
 func encodeLastResponse(header smarthttp.Header, body []byte) []byte {
@@ -33,6 +35,20 @@ func encodeEvictionResponse() []byte {
 	header.ContentType = jsonType
 	body, _ := json.Marshal(newErrorResponse(limiter.ErrOverloaded)) // Every api.ErrorResponse has an encoding.
 	return encodeLastResponse(header, body)
+}
+
+// selectEvictionResponse reports an unknown outcome instead of a refusal if request, which may be nil, can be the copy of a push.
+func selectEvictionResponse(request *http.Request) []byte {
+	if request == nil {
+		return encodedEviction
+	}
+	if operation, name, isGit := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery); isGit {
+		gitRequest := parseGitHead(request, operation, name)
+		if err := gitRequest.ConvertRefusal(limiter.ErrOverloaded); status.GetCode(err) == status.OutcomeUnknown {
+			return encodeLastResponse(newGitError(status.OutcomeUnknown, err.Error()))
+		}
+	}
+	return encodedEviction
 }
 
 // connectionFilter implements httpserver.ConnectionFilter.

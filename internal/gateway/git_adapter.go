@@ -26,7 +26,14 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		timeline: timeline.Timeline{Context: request.Context()},
 		response: gitResponse{ResponseWriter: writer, slot: limiter.FindSlot(writer)},
 	}
-	call.request = smarthttp.Request{
+	call.request = parseGitHead(request, operation, name)
+	call.request.IsAdmitted, call.request.Body = httpserver.WasAdmitted(writer), openBody(&call.timeline, writer, request)
+	s.serveGit(&call.timeline, &call.request, &call.response)
+}
+
+// parseGitHead returns the fields that the request line and the header determine.
+func parseGitHead(request *http.Request, operation smarthttp.Operation, name string) smarthttp.Request {
+	parsed := smarthttp.Request{
 		Operation:        operation,
 		Name:             name,
 		Method:           request.Method,
@@ -39,12 +46,10 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		RequestID:        getField(request.Header, api.RequestIDHeader),
 		ClosesConnection: request.Close,
 		IsForwarded:      (operation == smarthttp.Push || operation == smarthttp.AdvertisePush) && isForwarded(request.Header),
-		IsAdmitted:       httpserver.WasAdmitted(writer),
 		ContentLength:    request.ContentLength,
-		Body:             openBody(&call.timeline, writer, request),
 	}
-	call.request.DetectProxy()
-	s.serveGit(&call.timeline, &call.request, &call.response)
+	parsed.DetectProxy()
+	return parsed
 }
 
 // getField is header.Get for a name that is already canonical.

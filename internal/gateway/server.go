@@ -108,7 +108,7 @@ func New(config Config) (*Server, error) {
 	s.mux = s.newMux()
 	s.http = httpserver.New(httpserver.Config{
 		Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout, IdleTimeout: config.IdleTimeout,
-		MaxConnections: connlimit.GetClientLimit(), EvictionResponse: encodeEvictionResponse(), ConnectionFilter: connectionFilter{s.admission},
+		MaxConnections: connlimit.GetClientLimit(), EvictionResponse: selectEvictionResponse, ConnectionFilter: connectionFilter{s.admission},
 	})
 	shardapi.GetRequestCounters.Handle(config.Network.Mux(), s.encodeLocalTraffic)
 	return s, nil

@@ -160,7 +160,10 @@ func (c *connection) setReadDeadline(deadline time.Time) error {
 func (c *connection) serveRequest() (isReusable bool) {
 	request, err := c.readRequest()
 	if c.isEvicted.Load() {
-		c.sendRefusal(c.server.config.EvictionResponse)
+		if err != nil {
+			request = nil
+		}
+		c.sendRefusal(c.server.config.EvictionResponse(request))
 		return false
 	}
 	if refusal, isRefused := errors.AsType[*requestError](err); isRefused {
@@ -183,7 +186,7 @@ func (c *connection) serveRequest() (isReusable bool) {
 	c.setCancelRequest(nil)
 	if !isReusable && c.response.state.err == nil {
 		if c.isEvicted.Load() && !c.response.state.isLast { // The eviction has interrupted requestBody.skip.
-			c.sendRefusal(c.server.config.EvictionResponse)
+			c.sendRefusal(c.server.config.EvictionResponse(nil))
 		} else {
 			c.discardInput()
 		}

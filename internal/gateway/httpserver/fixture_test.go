@@ -62,7 +62,7 @@ func startServer(t *testing.T, scheme string, config Config) testServer {
 	if config.MaxConnections == 0 {
 		config.MaxConnections = 1000
 	}
-	config.EvictionResponse = formatRefusal(http.StatusTooManyRequests, "evicted")
+	config.EvictionResponse = func(*http.Request) []byte { return formatRefusal(http.StatusTooManyRequests, "evicted") }
 	var clientTLS *tls.Config
 	if scheme == "https" {
 		issuer := httptest.NewTLSServer(nil)

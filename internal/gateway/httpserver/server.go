@@ -53,8 +53,9 @@ type Config struct {
 	// MaxConnections are open at a time. A further one replaces one that the handler has not marked
 	// as busy, through the connlimit.Entry in the context of its request.
 	MaxConnections int
-	// EvictionResponse is the complete, last response of a replaced connection on which no handler is running.
-	EvictionResponse []byte
+	// EvictionResponse returns the complete, last response of a replaced connection on which no handler is running.
+	// Its argument is the refused request, or nil if the head of that has not arrived.
+	EvictionResponse func(*http.Request) []byte
 	// ConnectionFilter may be nil.
 	ConnectionFilter ConnectionFilter
 }

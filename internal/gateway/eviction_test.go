@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/gateway/httpserver"
+)
+
+// The request waits in the backlog of a server that has no capacity.
+func TestEviction_reportsAnUnknownOutcomeOnlyForAPossibleCopy(t *testing.T) {
+	const fields, forwarded = " HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer token\r\n", "X-Forwarded-For: 192.0.2.1\r\n"
+	for head, expectedCode := range map[string]int{
+		"POST /a/b.git/git-receive-pack" + fields + forwarded: http.StatusGatewayTimeout,
+		"POST /a/b.git/git-receive-pack" + fields:             http.StatusTooManyRequests,
+		"POST /a/b.git/git-upload-pack" + fields + forwarded:  http.StatusTooManyRequests,
+		"POST /v1/repos" + fields + forwarded:                 http.StatusTooManyRequests,
+	} {
+		listener, err := httpserver.Listen("127.0.0.1:0")
+		require.NoError(t, err)
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		fmt.Fprint(conn, head+"\r\n")
+		server := httpserver.New(httpserver.Config{MaxConnections: 0, EvictionResponse: selectEvictionResponse, StallTimeout: time.Minute, IdleTimeout: time.Minute})
+		go server.Serve(listener)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(response.Body.Close(), conn.Close(), server.Shutdown(t.Context())))
+		require.Equal(t, expectedCode, response.StatusCode, head)
+	}
+}
