@@ -19,6 +19,7 @@ Two ways of spreading the record went with it:
 - The placement leader fetched the later map of a node that reported to it, even that of a lost history, and then froze on it.
 
 **Open:** After a restart of all nodes, the cached map of a lost history still spreads, because its version is higher. 375f48e does the same, and 5c1499f did not in one run.
+The placement leader then refuses every update, so joins and repairs stop too, as an independent model-run test showed.
 `TestService_discardsTheCachedMapOfALostRecovery` is the expected failure.
 
 A further attempt has to tell a lost history from one whose holders are down. Only the operator knows that, so a recovery would have to withdraw the record explicitly.

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/gateway/httpserver"
+	"gitfleet/internal/support/knownbug"
 )
 
 // The request waits in the backlog of a server that has no capacity.
@@ -35,4 +37,14 @@ func TestEviction_reportsAnUnknownOutcomeOnlyForAPossibleCopy(t *testing.T) {
 		require.NoError(t, errors.Join(response.Body.Close(), conn.Close(), server.Shutdown(t.Context())))
 		require.Equal(t, expectedCode, response.StatusCode, head)
 	}
+}
+
+func TestEviction_doesNotClaimThatAPossibleCopyWasNotApplied(t *testing.T) {
+	request := httptest.NewRequest(http.MethodPost, "/a/b.git/git-receive-pack", nil)
+	request.Header = http.Header{"Authorization": {"Bearer token"}, "X-Forwarded-For": {"192.0.2.1"}}
+	response := string(selectEvictionResponse(request))
+	require.Contains(t, response, "HTTP/1.1 504")
+	knownbug.ExpectFailure(t, "the text of an unknown outcome says that nothing was applied", func(t require.TestingT) {
+		require.NotContains(t, response, "nothing was applied")
+	})
 }
