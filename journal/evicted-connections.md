@@ -18,8 +18,10 @@
 
 The seed's 28 faults passed once with the fix, in 132,049 operations. Its bursts stayed at 4,000 clients, below the limit.
 
-**Open:** A connection that is evicted during its TLS handshake cannot receive a response. Waiting for the handshake would let idle clients delay every new connection.
-`TestServer_evictionRefusesAConnectionBeforeItsTLSHandshake` is expected to fail. The [preemption of transfers](../docs/limits.md#connections) is unchanged, and still closes a connection.
+**TLS.** A connection that was evicted during its handshake could not receive a response. The [wait of 1 s](evicted-push-copy.md#a-copy-that-had-not-arrived) now covers the handshake too
+(`TestServer_evictionRefusesAConnectionBeforeItsTLSHandshake`). Of 400 simultaneous clients with a delay of 200 ms at a limit of 100, 264 lost their connection before, and none after.
+
+**Open:** A slower handshake still loses its connection. `TestServer_evictionRefusesATLSHandshakeAfterTheGrace` is expected to fail. The [preemption of transfers](../docs/limits.md#connections) is unchanged, and still closes a connection.
 
 No complete fix exists. A 429 needs a finished handshake, whose pace the client sets. With finitely many descriptors, a node must either close
 unfinished handshakes or let silent ones keep every new client out. Such a client has sent no request, so it can always retry.

@@ -27,3 +27,6 @@ operations/s, and the generator dropped over 21,000 arrivals because its 8,000 c
 
 No change to the limiter can fix that. A 429 must follow a handshake, so once connections arrive faster than the processors complete handshakes,
 the excess can only wait or be closed. A proxy that ends TLS on other machines removes that limit.
+
+A refusal before the handshake was tried with a mock server, and git 2.39.5 and 2.51. After a plaintext 429, and after the alert `internal_error`, both
+report a TLS error and no status, which is no better than the reset.

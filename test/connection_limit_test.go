@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -43,24 +42,37 @@ func TestConnectionLimit_evictedRequestsGetARetryableRefusal(t *testing.T) {
 	}
 	const push = "POST /a/b.git/git-receive-pack HTTP/1.1\r\nHost: h\r\nContent-Type: application/x-git-receive-pack-request\r\n"
 	fields := "Authorization: Bearer " + cluster.AdminToken + "\r\nContent-Length: 100\r\n"
+	// sendSecondRequest returns once the response to the first request, an advertisement with firstFields, has been read.
+	sendSecondRequest := func(firstFields, text string) *bufio.Reader {
+		reader := sendText("GET /a/b.git/info/refs?service=git-receive-pack HTTP/1.1\r\nHost: h\r\n" + firstFields + "\r\n" + text)
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return reader
+	}
 	readers := map[string]*bufio.Reader{
-		"partial head": sendText(push),
+		"partial head": sendSecondRequest("", push),
 		"push body":    startRequest(push + fields),
 		"gzip header":  startRequest(push + fields + "Content-Encoding: gzip\r\n"),
 		"probe body":   startRequest(push + "Content-Length: 4\r\n"),
 		"REST body":    startRequest("POST /v1/repos HTTP/1.1\r\nHost: h\r\n" + fields),
 	}
-	partialCopy := sendText(push + "X-Forwarded-For: 192.0.2.1\r\n" + fields)
+	const forwarded = "X-Forwarded-For: 192.0.2.1\r\n"
+	possibleCopies := map[string]*bufio.Reader{
+		"partial forwarded head": sendText(push + forwarded + fields),
+		"partial first head":     sendText(push),
+		"idle proxy":             sendSecondRequest(forwarded, ""),
+	}
 	for range 4 * connectionLimit {
 		_, err := sendText("GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n").ReadByte()
 		require.NoError(t, err)
 	}
-	copyResponse, err := http.ReadResponse(partialCopy, nil)
-	require.NoError(t, err)
-	defer copyResponse.Body.Close()
-	knownbug.ExpectFailure(t, "a resent push whose head has not arrived gets 429", func(t require.TestingT) {
-		require.Equal(t, http.StatusGatewayTimeout, copyResponse.StatusCode)
-	})
+	for name, reader := range possibleCopies {
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err, name)
+		require.NoError(t, response.Body.Close(), name)
+		require.Equal(t, http.StatusGatewayTimeout, response.StatusCode, name)
+	}
 	for name, reader := range readers {
 		t.Run(name, func(t *testing.T) {
 			response, err := http.ReadResponse(reader, nil)

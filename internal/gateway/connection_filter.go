@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/smarthttp"
@@ -14,10 +15,17 @@ import (
 	"gitfleet/internal/support/status"
 )
 
+// evictionGrace covers a round trip and a retransmission.
+const evictionGrace = time.Second
+
+var errUnreadRequest = status.Errorf(status.OutcomeUnknown,
+	"this node has too many connections and did not read the request; if it was resent, an earlier copy may have been applied")
+
 var (
-	encodedRefusal  = encodeLastResponse(refusalHeader, refusalBody)
-	encodedEviction = encodeEvictionResponse()
-	filterRefusals  = errorCounters.WithLabelValues(advertiseMetrics.name, strconv.Itoa(refusalHeader.StatusCode))
+	encodedRefusal        = encodeLastResponse(refusalHeader, refusalBody)
+	encodedEviction       = encodeEvictionResponse(limiter.ErrOverloaded)
+	encodedUnreadEviction = encodeEvictionResponse(errUnreadRequest)
+	filterRefusals        = errorCounters.WithLabelValues(advertiseMetrics.name, strconv.Itoa(refusalHeader.StatusCode))
 )
 
 func encodeLastResponse(header smarthttp.Header, body []byte) []byte {
@@ -29,18 +37,29 @@ func encodeLastResponse(header smarthttp.Header, body []byte) []byte {
 	return append(append(encoded, "\r\n"...), body...)
 }
 
-// encodeEvictionResponse answers a request that may not have arrived. A REST client needs JSON, and Git only the status.
-func encodeEvictionResponse() []byte {
-	header := refusalHeader
+// encodeEvictionResponse answers any kind of request with err. A REST client needs JSON, and Git only the status.
+func encodeEvictionResponse(err error) []byte {
+	header, _ := newGitError(status.GetCode(err), "")
 	header.ContentType = jsonType
-	body, _ := json.Marshal(newErrorResponse(limiter.ErrOverloaded)) // Every api.ErrorResponse has an encoding.
+	body, _ := json.Marshal(newErrorResponse(err)) // Every api.ErrorResponse has an encoding.
 	return encodeLastResponse(header, body)
 }
 
-// selectEvictionResponse reports an unknown outcome instead of a refusal if request, which may be nil, can be the copy of a push.
-func selectEvictionResponse(request *http.Request) []byte {
-	if request == nil {
+// isDirectRequest reports whether request comes from a client without an HTTP proxy. A proxy's own health check
+// has no forwarding header either, so only Git requests and REST calls count.
+func isDirectRequest(request *http.Request) bool {
+	_, _, isGit := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery)
+	return (isGit || strings.HasPrefix(request.URL.Path, "/v1/")) && !isForwarded(request.Header)
+}
+
+// selectEvictionResponse implements httpserver.Config.EvictionResponse. It reports an unknown outcome instead of a
+// refusal if request can be the copy of a push, as any unread request can be unless isDirect.
+func selectEvictionResponse(request *http.Request, isDirect bool) []byte {
+	if request == nil && isDirect {
 		return encodedEviction
+	}
+	if request == nil {
+		return encodedUnreadEviction
 	}
 	if operation, name, isGit := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery); isGit {
 		gitRequest := parseGitHead(request, operation, name)

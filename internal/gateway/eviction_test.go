@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/gateway/httpserver"
-	"gitfleet/internal/support/knownbug"
 )
 
 // The request waits in the backlog of a server that has no capacity.
@@ -42,9 +41,21 @@ func TestEviction_reportsAnUnknownOutcomeOnlyForAPossibleCopy(t *testing.T) {
 func TestEviction_doesNotClaimThatAPossibleCopyWasNotApplied(t *testing.T) {
 	request := httptest.NewRequest(http.MethodPost, "/a/b.git/git-receive-pack", nil)
 	request.Header = http.Header{"Authorization": {"Bearer token"}, "X-Forwarded-For": {"192.0.2.1"}}
-	response := string(selectEvictionResponse(request))
+	response := string(selectEvictionResponse(request, false))
 	require.Contains(t, response, "HTTP/1.1 504")
-	knownbug.ExpectFailure(t, "the text of an unknown outcome says that nothing was applied", func(t require.TestingT) {
-		require.NotContains(t, response, "nothing was applied")
-	})
+	require.Contains(t, response, "this copy was refused: the server is overloaded\n")
+	require.NotContains(t, response, "nothing was applied")
+}
+
+func TestEviction_refusesAnUnreadRequestOnlyAfterADirectOne(t *testing.T) {
+	for target, isClientRequest := range map[string]bool{"/a/b.git/info/refs?service=git-receive-pack": true, "/v1/repos": true, "/healthz": false} {
+		request := httptest.NewRequest(http.MethodGet, target, nil)
+		require.Equal(t, isClientRequest, isDirectRequest(request), target)
+		request.Header.Set("X-Forwarded-For", "192.0.2.1")
+		require.False(t, isDirectRequest(request), target)
+	}
+	require.Contains(t, string(selectEvictionResponse(nil, true)), "HTTP/1.1 429")
+	response := string(selectEvictionResponse(nil, false))
+	require.Contains(t, response, "HTTP/1.1 504")
+	require.NotContains(t, response, "Retry-After")
 }

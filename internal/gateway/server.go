@@ -108,7 +108,8 @@ func New(config Config) (*Server, error) {
 	s.mux = s.newMux()
 	s.http = httpserver.New(httpserver.Config{
 		Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout, IdleTimeout: config.IdleTimeout,
-		MaxConnections: connlimit.GetClientLimit(), EvictionResponse: selectEvictionResponse, ConnectionFilter: connectionFilter{s.admission},
+		MaxConnections: connlimit.GetClientLimit(), ConnectionFilter: connectionFilter{s.admission},
+		EvictionResponse: selectEvictionResponse, IsDirect: isDirectRequest, EvictionGrace: evictionGrace,
 	})
 	shardapi.GetRequestCounters.Handle(config.Network.Mux(), s.encodeLocalTraffic)
 	return s, nil

@@ -72,6 +72,10 @@ type connection struct {
 	wasAdmitted   bool
 	requestCount  int
 	isEvicted     atomic.Bool
+	// isDirect is the result of Config.IsDirect for the last request that reached the handler.
+	isDirect bool
+	// graceDeadline is the end of Config.EvictionGrace for the current wait, or nil if that has none.
+	graceDeadline atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// cancelRequest is nil between requests.
@@ -83,6 +87,7 @@ func newConnection(server *Server, accepted net.Conn) *connection {
 	c := &connection{server: server}
 	c.socket = socket.WrapClient(accepted, server.config.StallTimeout, &c.slot)
 	c.stream = c.socket
+	c.startGrace()
 	return c
 }
 
@@ -117,6 +122,7 @@ func (c *connection) performHandshake() (ok bool) {
 	if c.server.config.TLS == nil {
 		return true
 	}
+	c.startGrace() // The wait for a processor does not count against the client.
 	secure := socket.Secure(c.socket, c.server.config.TLS, tls.Server)
 	err := secure.Handshake()
 	if recordErr, isRecordErr := errors.AsType[tls.RecordHeaderError](err); isRecordErr && recordErr.Conn != nil {
@@ -127,6 +133,7 @@ func (c *connection) performHandshake() (ok bool) {
 		return false
 	}
 	c.stream, c.tlsState = secure, new(secure.ConnectionState())
+	c.startGrace()
 	return true
 }
 
@@ -159,11 +166,12 @@ func (c *connection) setReadDeadline(deadline time.Time) error {
 // serveRequest waits for a request and answers it. It reports whether another one may follow.
 func (c *connection) serveRequest() (isReusable bool) {
 	request, err := c.readRequest()
+	c.graceDeadline.Store(nil)
 	if c.isEvicted.Load() {
 		if err != nil {
 			request = nil
 		}
-		c.sendRefusal(c.server.config.EvictionResponse(request))
+		c.sendRefusal(c.server.config.EvictionResponse(request, c.isDirect))
 		return false
 	}
 	if refusal, isRefused := errors.AsType[*requestError](err); isRefused {
@@ -179,14 +187,18 @@ func (c *connection) serveRequest() (isReusable bool) {
 	}
 	c.extendReadDeadline()
 	c.requestCount++
+	c.isDirect = c.server.config.IsDirect != nil && c.server.config.IsDirect(request)
 	*request = *request.WithContext(ctx) // This form allocates nothing.
 	c.response.reset(c, request, cancel)
 	c.entry.SetBusy(false) // This counts as a use.
 	isReusable = c.response.finish(c.runHandler(request))
 	c.setCancelRequest(nil)
+	if isReusable && !c.isDirect {
+		c.startGrace()
+	}
 	if !isReusable && c.response.state.err == nil {
 		if c.isEvicted.Load() && !c.response.state.isLast { // The eviction has interrupted requestBody.skip.
-			c.sendRefusal(c.server.config.EvictionResponse(nil))
+			c.sendRefusal(c.server.config.EvictionResponse(nil, c.isDirect))
 		} else {
 			c.discardInput()
 		}

@@ -1,6 +1,10 @@
 package httpserver
 
-import "gitfleet/internal/support/status"
+import (
+	"time"
+
+	"gitfleet/internal/support/status"
+)
 
 // connectionsPerEviction is the ratio of Config.MaxConnections to the evicted connections that may still be open.
 const connectionsPerEviction = 8
@@ -8,11 +12,25 @@ const connectionsPerEviction = 8
 // errEvicted is the error of a request body whose connection was evicted before the rest arrived.
 var errEvicted = status.Errorf(status.Overloaded, "this node has too many connections; nothing was applied, retry the request")
 
-// beginEviction makes the connection end without another wait for its client. Closing the socket instead would leave the
-// outcome of a request unknown. A running handler sends its own response. Otherwise no further handler starts, so
-// Config.EvictionResponse is correct for the next request, even if that is still in transit. It is safe for concurrent use.
+// beginEviction makes the connection end with a response. Closing the socket instead would leave the outcome of a request
+// unknown. A running handler sends its own response. Otherwise no further handler starts, and the next request gets
+// Config.EvictionResponse, even if it is still in transit. It is safe for concurrent use and does not block.
 func (c *connection) beginEviction() {
 	c.isEvicted.Store(true)
+	c.disableWaitsAfterGrace()
+}
+
+// startGrace precedes a wait for a TLS handshake or for the head of a request.
+func (c *connection) startGrace() {
+	c.graceDeadline.Store(new(time.Now().Add(c.server.config.EvictionGrace)))
+}
+
+// disableWaitsAfterGrace ends the waits for the client at graceDeadline, which may advance meanwhile.
+func (c *connection) disableWaitsAfterGrace() {
+	if deadline := c.graceDeadline.Load(); deadline != nil && time.Now().Before(*deadline) {
+		time.AfterFunc(time.Until(*deadline), c.disableWaitsAfterGrace)
+		return
+	}
 	c.socket.DisableWaits(errEvicted)
 }
 

@@ -103,18 +103,72 @@ func TestServer_refusesANewConnectionIfAllAreBusy(t *testing.T) {
 	require.Equal(t, evictionResponseText, server.connectClient(formatRequest("/", "push")).readResponse())
 }
 
-func TestServer_evictionRefusesAConnectionBeforeItsTLSHandshake(t *testing.T) {
-	server := startServer(t, "https", Config{MaxConnections: 1})
+// describeEviction is a Config.EvictionResponse that shows its arguments.
+func describeEviction(request *http.Request, isDirect bool) []byte {
+	return formatRefusal(http.StatusTooManyRequests, fmt.Sprintf("hasHead=%t isDirect=%t", request != nil, isDirect))
+}
+
+// waitForGrace returns once the only connection has a grace deadline.
+func (s testServer) waitForGrace() {
+	require.Eventually(s.t, func() (hasDeadline bool) {
+		s.visitConnections(func(c *connection) { hasDeadline = c.graceDeadline.Load() != nil })
+		return hasDeadline
+	}, time.Minute, time.Millisecond)
+}
+
+func TestServer_evictionWaitsForTheHeadDuringTheGrace(t *testing.T) {
+	runOnPlainAndTLS(t, Config{MaxConnections: 1, EvictionGrace: time.Hour, EvictionResponse: describeEviction}, func(t *testing.T, server testServer) {
+		client := server.connectClient(formatRequest("/unread", ""))
+		require.Equal(t, "403 ", client.readResponse())
+		server.waitForGrace()
+		server.evictOnlyConnection()
+		fmt.Fprint(client, formatRequest("/", "push"))
+		require.Equal(t, "429 hasHead=true isDirect=false\n", client.readResponse())
+	})
+}
+
+func TestServer_evictionEndsASilentConnection(t *testing.T) {
+	for isDirect, grace := range map[bool]time.Duration{false: shortStallTimeout, true: time.Hour} {
+		config := Config{MaxConnections: 1, EvictionGrace: grace, EvictionResponse: describeEviction, IsDirect: func(*http.Request) bool { return isDirect }}
+		runOnPlainAndTLS(t, config, func(t *testing.T, server testServer) {
+			client := server.connectClient(formatRequest("/unread", ""))
+			require.Equal(t, "403 ", client.readResponse())
+			server.evictOnlyConnection()
+			require.Equal(t, fmt.Sprintf("429 hasHead=false isDirect=%t\n", isDirect), client.readResponse())
+			server.evictOnlyConnection() // It needs the capacity of the first connection.
+		})
+	}
+}
+
+// evictBeforeHandshake returns a client without TLS whose connection to a TLS server has been evicted.
+func evictBeforeHandshake(t *testing.T, grace time.Duration) (testServer, testClient) {
+	server := startServer(t, "https", Config{MaxConnections: 1, EvictionGrace: grace})
 	plainServer := server
 	plainServer.clientTLS = nil
 	client := plainServer.connectClient("")
 	require.Eventually(t, func() bool { return server.countConnections() == 1 }, time.Minute, time.Millisecond)
 	server.evictOnlyConnection()
-	require.Eventually(t, func() bool { return server.countConnections() == 1 }, time.Minute, time.Millisecond)
-	client.Conn = tls.Client(client.socket, server.clientTLS)
+	return server, client
+}
+
+// sendRequestWithTLS returns the response to a request that follows a handshake on the socket of client.
+func (s testServer) sendRequestWithTLS(client testClient) string {
+	client.Conn = tls.Client(client.socket, s.clientTLS)
 	client.reader.Reset(client.Conn)
 	fmt.Fprint(client, formatRequest("/", "push"))
-	knownbug.ExpectFailure(t, "an evicted TLS handshake gets no 429", func(t require.TestingT) {
-		require.Equal(t, evictionResponseText, client.readResponse())
+	return client.readResponse()
+}
+
+func TestServer_evictionRefusesAConnectionBeforeItsTLSHandshake(t *testing.T) {
+	server, client := evictBeforeHandshake(t, time.Hour)
+	require.Equal(t, evictionResponseText, server.sendRequestWithTLS(client))
+}
+
+func TestServer_evictionRefusesATLSHandshakeAfterTheGrace(t *testing.T) {
+	server, client := evictBeforeHandshake(t, 0)
+	require.Eventually(t, func() bool { return server.countConnections() == 1 }, time.Minute, time.Millisecond)
+	response := server.sendRequestWithTLS(client)
+	knownbug.ExpectFailure(t, "an evicted TLS handshake that exceeds the grace gets no 429", func(t require.TestingT) {
+		require.Equal(t, evictionResponseText, response)
 	})
 }

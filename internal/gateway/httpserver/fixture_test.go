@@ -62,7 +62,9 @@ func startServer(t *testing.T, scheme string, config Config) testServer {
 	if config.MaxConnections == 0 {
 		config.MaxConnections = 1000
 	}
-	config.EvictionResponse = func(*http.Request) []byte { return formatRefusal(http.StatusTooManyRequests, "evicted") }
+	if config.EvictionResponse == nil {
+		config.EvictionResponse = func(*http.Request, bool) []byte { return formatRefusal(http.StatusTooManyRequests, "evicted") }
+	}
 	var clientTLS *tls.Config
 	if scheme == "https" {
 		issuer := httptest.NewTLSServer(nil)

@@ -54,8 +54,13 @@ type Config struct {
 	// as busy, through the connlimit.Entry in the context of its request.
 	MaxConnections int
 	// EvictionResponse returns the complete, last response of a replaced connection on which no handler is running.
-	// Its argument is the refused request, or nil if the head of that has not arrived.
-	EvictionResponse func(*http.Request) []byte
+	// request is nil if its head has not arrived. isDirect is the result of IsDirect for the preceding request, if any.
+	EvictionResponse func(request *http.Request, isDirect bool) []byte
+	// IsDirect reports whether a request shows that its connection does not come from an HTTP proxy. It may be nil.
+	IsDirect func(*http.Request) bool
+	// EvictionGrace is the time that a connection has for its TLS handshake, and for the head of a request, even if it is
+	// replaced. It counts from the start of that wait, so a connection that has been idle for longer delays no new one.
+	EvictionGrace time.Duration
 	// ConnectionFilter may be nil.
 	ConnectionFilter ConnectionFilter
 }

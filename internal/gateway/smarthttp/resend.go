@@ -2,6 +2,7 @@ package smarthttp
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,6 +17,9 @@ import (
 // as that of the push. See journal/resent-pushes.md.
 
 var errPossibleCopy = status.Errorf(status.OutcomeUnknown, protocol.PossibleCopyReason)
+
+// notAppliedClause matches the part of a refusal's text that holds for one copy, but not for the push.
+var notAppliedClause = regexp.MustCompile(`; nothing was applied(, retry the \w+)?`)
 
 // usesLibcurl reports whether userAgent is that of git itself, which is "git/" and a version of at least three parts.
 // libgit2 sends "git/2.0 (...)".
@@ -39,7 +43,8 @@ func isRefusal(code status.Code) bool {
 // ConvertRefusal returns err, or an unknown outcome if err refuses what may be the copy of a push.
 func (r *Request) ConvertRefusal(err error) error {
 	if r.mayBeResent && isRefusal(status.GetCode(err)) {
-		return status.Errorf(status.OutcomeUnknown, "git or a proxy may have resent this push, so %s; this copy was refused: %v", protocol.PossibleCopyReason, err)
+		cause := notAppliedClause.ReplaceAllString(err.Error(), "")
+		return status.Errorf(status.OutcomeUnknown, "git or a proxy may have resent this push, so %s; this copy was refused: %s", protocol.PossibleCopyReason, cause)
 	}
 	return err
 }
