@@ -3,5 +3,5 @@
 - **Found by** an independent model-run test of the landing fixes. 5c1499f has it, c2bb9c4d does not, and ec4b1939 introduced it again.
 - **Symptom:** A commit was replayed, a branch began from it, and the commit was reverted. Its author ran `git pull --no-rebase`, merged that branch and landed, which restored the change.
 - **Cause:** `hasDeliberateRestoration` takes any added parent that descends from the copy and has the change for the [revert of the revert](reverted-revert-refused.md).
-- **Open:** No fix was tried, because no time remained to test one. It could also require an ancestor of that parent that descends from the copy and lacks the change.
-- **Test:** The case `branch` of `TestLanding/merges`, an expected failure.
+- **Fix:** The [check](merged-original.md) now examines only the merge in which the original meets its copy. That function is deleted.
+- **Test:** The case `branch` of `TestLanding/merges`.

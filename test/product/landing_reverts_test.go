@@ -4,8 +4,6 @@ import (
 	"strings"
 
 	"github.com/stretchr/testify/require"
-
-	"gitfleet/internal/support/knownbug"
 )
 
 func testLandingAcceptsAMergeAfterTheRevertOfARevert(f *fixture, namespace string) {
@@ -47,12 +45,12 @@ func testLandingKeepsTheRevertOfADeletionInARenamedFile(f *fixture, namespace st
 
 func testLandingKeepsARevertAfterAMergingPullWithLaterChanges(f *fixture, namespace string) {
 	for _, test := range []struct {
-		name, issue, baseContent, laterContent string
-		mergesBranch                           bool
+		name, baseContent, laterContent string
+		mergesBranch                    bool
 	}{
-		{"branch", "a reverted change lands again with a merged branch that precedes the revert", "first\n", "", true},
-		{"emptied", "a merging pull lands a reverted change again after one of its files was emptied", "first\nsecond\n", "", false},
-		{"edited", "a merging pull lands a reverted change again after one of its lines was edited", "first\n", "third\n", false},
+		{"branch", "first\n", "", true},
+		{"emptied", "first\nsecond\n", "", false},
+		{"edited", "first\n", "third\n", false},
 	} {
 		name := namespace + "/" + test.name
 		f.createWithLines(name)
@@ -81,9 +79,43 @@ func testLandingKeepsARevertAfterAMergingPullWithLaterChanges(f *fixture, namesp
 		}
 		require.NotEmpty(f.t, w.RunGit("ls-files", "reverted"))
 		_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
-		if err != nil {
-			require.ErrorContains(f.t, err, "reapplies")
+		require.ErrorContains(f.t, err, "reapplies", test.name)
+	}
+}
+
+func testLandingRefusesOnlyMergesThatRestoreAnUndonePart(f *fixture, namespace string) {
+	landed := formatNumberedLines(5, 15)
+	rewriteLine := func(content, text string) string { return strings.Replace(content, "edited line 15", text, 1) }
+	for caseName, test := range map[string]struct {
+		upstream string
+		// versions has the file of the merge commit and of each later commit.
+		versions  []string
+		isRefused bool
+	}{
+		"partial":    {formatNumberedLines(15), []string{landed}, true},
+		"conflict":   {rewriteLine(formatNumberedLines(15), "theirs"), []string{rewriteLine(landed, "resolved")}, true},
+		"adjacent":   {formatNumberedLines(4, 14), []string{formatNumberedLines(4, 5, 14, 15)}, true},
+		"resolved":   {rewriteLine(landed, "theirs"), []string{rewriteLine(landed, "resolved")}, false},
+		"removed":    {formatNumberedLines(15), []string{landed, formatNumberedLines(10, 15)}, false},
+		"deliberate": {formatNumberedLines(15), []string{landed, formatNumberedLines(15), landed}, false},
+	} {
+		name := namespace + "/" + caseName
+		f.createWithLines(name)
+		w := f.cloneRepository(name)
+		f.appendFile(name, "other", []byte("other"))
+		w.CommitFile("lines", []byte(landed))
+		landHead(w)
+		f.appendFile(name, "lines", []byte(test.upstream))
+		if _, err := w.TryGit("pull", "--no-rebase", "--no-commit"); err != nil {
+			require.NotEmpty(f.t, w.RunGit("ls-files", "--unmerged"), "%s: %v", caseName, err)
 		}
-		knownbug.ExpectFailure(f.t, test.issue, func(t require.TestingT) { require.Error(t, err) })
+		for _, version := range test.versions {
+			w.CommitFile("lines", []byte(version))
+		}
+		if _, err := w.TryGit("push", "origin", "HEAD:refs/land/main"); test.isRefused {
+			require.ErrorContains(f.t, err, "reapplies", caseName)
+		} else {
+			require.NoError(f.t, err, caseName)
+		}
 	}
 }

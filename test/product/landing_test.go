@@ -87,6 +87,7 @@ func TestLanding(t *testing.T) {
 		"restored":    testLandingAcceptsAMergeAfterTheRevertOfARevert,
 		"renamed":     testLandingKeepsTheRevertOfADeletionInARenamedFile,
 		"merges":      testLandingKeepsARevertAfterAMergingPullWithLaterChanges,
+		"parts":       testLandingRefusesOnlyMergesThatRestoreAnUndonePart,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
 		"sizes":       testLandingAcceptsEveryPackSize,

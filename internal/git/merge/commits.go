@@ -24,6 +24,10 @@ func (w *Workspace) getTreeID(commit odb.Location) object.ID {
 	return w.store.ListPacks()[commit.Pack].Index.GetID(w.store.GetCommit(commit).Tree)
 }
 
+func (w *Workspace) isMerge(commit odb.Location) bool {
+	return w.store.GetCommit(commit).CountParents() > 1
+}
+
 // CommitMerge merges source into tip and returns the new tip, as `git merge --no-ff` or, with
 // isSquash, as `git merge --squash`. signature is the author and committer. If there is nothing to merge, it returns tip.
 func (w *Workspace) CommitMerge(tip, source odb.Location, isSquash bool, signature, message string) (object.ID, error) {

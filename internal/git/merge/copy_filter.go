@@ -51,8 +51,8 @@ func (f *CopyFilter) addCopies(w *Workspace, tip odb.Location, minTime int64) er
 	if slices.Contains(added.Exclude, tip) {
 		return nil
 	}
-	err := w.visitCopies(&added, f.minTime, 0, func(landed odb.Location, key uint64) bool {
-		wordIndex, mask := locateFilterBits(key)
+	err := w.visitCopies(&added, f.minTime, 0, func(landed odb.Location, identity commitIdentity) bool {
+		wordIndex, mask := locateFilterBits(identity.key)
 		f.words[wordIndex] |= mask
 		f.minGeneration = min(f.minGeneration, w.store.GetCommit(landed).Generation)
 		return true

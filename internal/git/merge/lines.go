@@ -19,7 +19,7 @@ const (
 // mergeBlobs merges three different versions of a regular file. It returns a blob or the reason for a conflict.
 func (m *treeMerge) mergeBlobs(path string, nodes [3]diff.Node) (id object.ID, conflict string, err error) {
 	hasDriver, err := m.mayHaveMergeAttribute(path)
-	if hasDriver || err != nil {
+	if hasDriver && !m.prefersOurs || err != nil {
 		return id, "changed on both sides, and .gitattributes sets how it is merged", err
 	}
 	var contents [3][]byte
@@ -30,7 +30,7 @@ func (m *treeMerge) mergeBlobs(path string, nodes [3]diff.Node) (id object.ID, c
 		}
 		contents[version] = content
 	}
-	merged, conflict, err := mergeTexts(m.store.GetAccount(), contents)
+	merged, conflict, err := mergeTexts(m.store.GetAccount(), contents, m.prefersOurs)
 	if conflict != "" || err != nil {
 		return id, conflict, err
 	}
@@ -40,7 +40,7 @@ func (m *treeMerge) mergeBlobs(path string, nodes [3]diff.Node) (id object.ID, c
 
 // mergeTexts accepts a result only if it is the same with the histogram algorithm, which `git merge`
 // uses, and with Myers' algorithm, which libgit2 and `git merge-file` use.
-func mergeTexts(account *quota.Account, contents [3][]byte) (merged []byte, conflict string, err error) {
+func mergeTexts(account *quota.Account, contents [3][]byte, prefersOurs bool) (merged []byte, conflict string, err error) {
 	chargedBytes, err := diff.ChargeTexts(account, contents[:]...)
 	if err != nil {
 		return nil, "", err
@@ -52,9 +52,12 @@ func mergeTexts(account *quota.Account, contents [3][]byte) (merged []byte, conf
 	if !oursMatchesGit || !theirsMatchesGit {
 		return nil, conflictAmbiguous, cmp.Or(oursErr, theirsErr)
 	}
-	merged, isClean := combineHunks(texts, ourHunks, theirHunks)
+	merged, isClean := combineHunks(texts, ourHunks, theirHunks, prefersOurs)
 	if !isClean {
 		return nil, conflictLines, nil
+	}
+	if prefersOurs {
+		return merged, "", nil
 	}
 	ourMinimal, oursErr := diff.MinimizeHunks(account, texts[base], texts[ours], ourHunks)
 	theirMinimal, theirsErr := diff.MinimizeHunks(account, texts[base], texts[theirs], theirHunks)
@@ -62,7 +65,7 @@ func mergeTexts(account *quota.Account, contents [3][]byte) (merged []byte, conf
 	if err != nil || slices.Equal(ourMinimal, ourHunks) && slices.Equal(theirMinimal, theirHunks) {
 		return merged, "", err
 	}
-	if second, isClean := combineHunks(texts, ourMinimal, theirMinimal); !isClean || !bytes.Equal(second, merged) {
+	if second, isClean := combineHunks(texts, ourMinimal, theirMinimal, false); !isClean || !bytes.Equal(second, merged) {
 		return nil, conflictAmbiguous, nil
 	}
 	return merged, "", nil
@@ -86,8 +89,8 @@ func (c *hunkCursor) consumeHunk(end *int) bool {
 }
 
 // combineHunks applies the hunks of both sides to the base. As in Git, hunks that overlap or touch
-// conflict unless they give the same lines.
-func combineHunks(texts []*diff.Text, ourHunks, theirHunks []diff.Hunk) (merged []byte, isClean bool) {
+// conflict unless they give the same lines, or prefersOurs selects ours.
+func combineHunks(texts []*diff.Text, ourHunks, theirHunks []diff.Hunk, prefersOurs bool) (merged []byte, isClean bool) {
 	ourCursor, theirCursor := hunkCursor{hunks: ourHunks}, hunkCursor{hunks: theirHunks}
 	end := 0
 	for len(ourCursor.hunks)+len(theirCursor.hunks) > 0 {
@@ -107,7 +110,7 @@ func combineHunks(texts []*diff.Text, ourHunks, theirHunks []diff.Hunk) (merged 
 		switch {
 		case len(ourCursor.hunks) == len(ourPrevious.hunks):
 			merged = append(merged, theirLines...)
-		case len(theirCursor.hunks) == len(theirPrevious.hunks) || bytes.Equal(ourLines, theirLines):
+		case prefersOurs || len(theirCursor.hunks) == len(theirPrevious.hunks) || bytes.Equal(ourLines, theirLines):
 			merged = append(merged, ourLines...)
 		default:
 			return nil, false

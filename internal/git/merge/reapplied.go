@@ -55,24 +55,34 @@ func (w *Workspace) CheckFastForward(filter *CopyFilter, tip, source odb.Locatio
 	if err != nil {
 		return err
 	}
-	return w.checkMatchingCopies(filter, commits, tip, tip, func(commit, landed odb.Location) error {
-		if err := w.checkDifferentChanges(commit, landed); err != nil {
-			return err
-		}
-		return w.checkMergedOriginal(commit, landed, tip, commits)
-	})
+	if err := w.checkReappliedCommits(filter, commits, tip, tip); err != nil {
+		return err
+	}
+	return w.checkMergedOriginals(filter, commits, tip)
 }
 
 // checkReappliedCommits refuses a commit that has the author header, message and change of a replayed commit
 // from base downwards. `git pull --rebase` makes such a commit if the change was reverted. It is not
 // skipped, because a deliberate `git cherry-pick` makes the same one. See journal/reapplied-commit.md.
 func (w *Workspace) checkReappliedCommits(filter *CopyFilter, commits []odb.Location, tip, base odb.Location) error {
-	return w.checkMatchingCopies(filter, commits, tip, base, w.checkDifferentChanges)
+	copyCounts := map[uint64]int{}
+	return w.visitMatchingCopies(filter, commits, tip, base, func(landed odb.Location, identity commitIdentity, matches []odb.Location) (bool, error) {
+		for _, commit := range matches {
+			if err := w.checkDifferentChanges(commit, landed); err != nil {
+				return false, err
+			}
+		}
+		copyCounts[identity.key]++
+		return copyCounts[identity.key] < maxComparedCopies, nil
+	})
 }
 
-// checkMatchingCopies calls check with each of commits and the newest copies from base downwards that have its key.
+// copyVisitor receives a copy and the commits that have its key. It reports whether it needs older copies with that key.
+type copyVisitor func(landed odb.Location, identity commitIdentity, matches []odb.Location) (needsOlder bool, err error)
+
+// visitMatchingCopies visits the copies from base downwards that have the key of one of commits.
 // It may omit the copies that tip does not reach.
-func (w *Workspace) checkMatchingCopies(filter *CopyFilter, commits []odb.Location, tip, base odb.Location, check func(commit, landed odb.Location) error) error {
+func (w *Workspace) visitMatchingCopies(filter *CopyFilter, commits []odb.Location, tip, base odb.Location, visit copyVisitor) error {
 	if w.copiesPaths() || len(commits) == 0 {
 		return nil
 	}
@@ -93,30 +103,23 @@ func (w *Workspace) checkMatchingCopies(filter *CopyFilter, commits []odb.Locati
 	if len(commitsByKey) == 0 {
 		return nil
 	}
-	var checkErr error
-	copyCounts := map[uint64]int{}
-	err := w.visitCopies(&revwalk.Range{Include: []odb.Location{base}}, minTime, filter.minGeneration, func(landed odb.Location, key uint64) bool {
-		if commitsByKey[key] == nil {
-			return true
-		}
-		for _, commit := range commitsByKey[key] {
-			if checkErr = check(commit, landed); checkErr != nil {
-				return false
+	var visitErr error
+	err := w.visitCopies(&revwalk.Range{Include: []odb.Location{base}}, minTime, filter.minGeneration, func(landed odb.Location, identity commitIdentity) bool {
+		if matches := commitsByKey[identity.key]; matches != nil {
+			var needsOlder bool
+			if needsOlder, visitErr = visit(landed, identity, matches); !needsOlder {
+				delete(commitsByKey, identity.key)
 			}
 		}
-		copyCounts[key]++
-		if copyCounts[key] == maxComparedCopies {
-			delete(commitsByKey, key)
-		}
-		return len(commitsByKey) > 0
+		return len(commitsByKey) > 0 && visitErr == nil
 	})
-	return cmp.Or(checkErr, err)
+	return cmp.Or(visitErr, err)
 }
 
 // visitCopies visits the replayed commits of commits from the commit time minTime and from minGeneration on, newest first.
 // It ends if visit returns false, or after maxCommitsBetweenCopies other commits. It cannot end at
 // the first older commit, because a client may have given the child of a copy any time.
-func (w *Workspace) visitCopies(commits *revwalk.Range, minTime int64, minGeneration uint32, visit func(landed odb.Location, key uint64) bool) error {
+func (w *Workspace) visitCopies(commits *revwalk.Range, minTime int64, minGeneration uint32, visit func(landed odb.Location, identity commitIdentity) bool) error {
 	remainingCount := maxCommitsBetweenCopies
 	return w.newWalker().WalkCommits(commits, func(commit odb.Location) (bool, error) {
 		if remainingCount == 0 || w.store.GetCommit(commit).Generation < minGeneration {
@@ -129,7 +132,7 @@ func (w *Workspace) visitCopies(commits *revwalk.Range, minTime int64, minGenera
 		identity, err := w.readIdentity(commit)
 		if err == nil && len(identity.origins) > 0 {
 			remainingCount = 0
-			if visit(commit, identity.key) {
+			if visit(commit, identity) {
 				remainingCount = maxCommitsBetweenCopies
 			}
 		}
@@ -183,10 +186,7 @@ func (w *Workspace) checkDifferentChanges(commit, landed odb.Location) error {
 
 // retainsChange reports whether later has the change from parent to commit. It is false if that cannot be shown.
 func (w *Workspace) retainsChange(parent, commit, later odb.Location) (bool, error) {
-	trial := NewWorkspace(w.ctx, w.store)
-	defer trial.Release()
-	tree, err := trial.MergeTrees(w.getTreeID(parent), w.getTreeID(later), w.getTreeID(commit))
-	isRetained := tree == w.getTreeID(later)
+	isRetained, err := w.containsChange(w.getTreeID(parent), w.getTreeID(commit), later)
 	if isRefusal(err) {
 		isRetained, err = w.retainsChangedLines(parent, commit, later)
 	}

@@ -104,8 +104,7 @@ func (w *Workspace) listUnlandedCommits(history *History, tip, source odb.Locati
 	if count < 0 {
 		count = len(commits)
 	}
-	isMerge := func(commit odb.Location) bool { return w.store.GetCommit(commit).CountParents() > 1 }
-	switch mergeIndex := slices.IndexFunc(commits[:count], isMerge); {
+	switch mergeIndex := slices.IndexFunc(commits[:count], w.isMerge); {
 	case mergeIndex >= 0:
 		return nil, parent, newRefusal("merge commit %.12s cannot be replayed; rebase it with git, or use the merge strategy", w.store.GetID(commits[mergeIndex]))
 	case count > MaxReplayedCommits:

@@ -64,7 +64,7 @@ func (m *treeMerge) collectChanges(deleted, added *[]diff.Change) *diff.TreeComp
 }
 
 func (m *treeMerge) collectDeletions(deleted *[]diff.Change, path string, oldNode, newNode diff.Node) error {
-	if !oldNode.Exists() {
+	if !oldNode.Exists() || m.prefersOurs { // These deletions can only cause conflicts.
 		return nil
 	}
 	return m.collectChanges(deleted, nil).CompareNodes(path, oldNode, newNode)

@@ -70,7 +70,7 @@ func (m *treeMerge) hasEnoughConflicts() bool {
 }
 
 func (m *treeMerge) addConflict(path, reason string) {
-	if !m.hasEnoughConflicts() {
+	if !m.hasEnoughConflicts() && !m.prefersOurs {
 		m.conflictBytes += len(path)
 		m.conflicts = append(m.conflicts, model.Conflict{Path: path, Reason: reason})
 	}
@@ -222,7 +222,7 @@ func (m *treeMerge) mergeNodes(path string, nodes [3]diff.Node) (diff.Node, erro
 	return diff.Node{Mode: object.ModeTree, ID: id}, err
 }
 
-// mergeFile merges a file that both sides changed. After a conflict its result is arbitrary.
+// mergeFile merges a file that both sides changed. After a conflict its result is ours.
 func (m *treeMerge) mergeFile(path string, nodes [3]diff.Node) (merged diff.Node, err error) {
 	merged = nodes[ours]
 	if merged.Mode == nodes[base].Mode {
@@ -243,6 +243,7 @@ func (m *treeMerge) mergeFile(path string, nodes [3]diff.Node) (merged diff.Node
 	}
 	if conflict != "" {
 		m.addConflict(path, conflict)
+		return nodes[ours], err
 	}
 	return merged, err
 }

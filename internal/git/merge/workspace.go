@@ -56,6 +56,9 @@ type Workspace struct {
 	KeptModePaths []string
 	// OverwritesPaths allows our version of CopiedPaths to differ from that of the base.
 	OverwritesPaths bool
+	// prefersOurs resolves conflicting lines and files to our version, and ignores merge attributes.
+	// The result may differ from that of Git, so it must not be stored.
+	prefersOurs bool
 
 	ctx                     context.Context
 	store                   *odb.Store

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -106,12 +107,27 @@ func (m *landingModel) pushAmendment(id object.ID) object.ID {
 	return m.pushChange(headers, m.getCommit(id).files, false)
 }
 
+// restoresRemovedFile reports whether source has a file that an ancestor of tip has and tip lacks.
+func (m *landingModel) restoresRemovedFile(tip, source object.ID) bool {
+	messages := m.listMessages(tip)
+	for name := range m.getCommit(source).files {
+		if !m.getCommit(tip).files[name] && slices.Contains(messages, "change "+strings.TrimLeft(name, "0")+"\n") {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *landingModel) landCommit(branch string, source object.ID, strategy model.Strategy) {
 	mutation := newLanding(strategy, source, nil)
 	mutation.Updates[0].Name, mutation.Landing.Message = protocol.LandingPrefix+branch, m.newMessage()
 	result, oldTip := m.repository.push(mutation).Results[0], m.tips[branch]
 	if len(result.Rejections) > 0 {
-		require.Regexp(m.t, "merge commit|merge bases", result.Rejections[0])
+		expectedPattern := "merge commit|merge bases"
+		if m.restoresRemovedFile(oldTip, source) {
+			expectedPattern += "|merge.* reapplies"
+		}
+		require.Regexp(m.t, expectedPattern, result.Rejections[0])
 		return
 	}
 	m.tips[branch] = result.Landings[0].New
