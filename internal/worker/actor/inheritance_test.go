@@ -13,8 +13,8 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
 )
 
 var longBranchPrefix = strings.Repeat(strings.Repeat("x", 249)+"/", 4)
@@ -179,7 +179,13 @@ func TestHost_loadInheritance_fitsRenamedRefsInAnExclusiveWorker(t *testing.T) {
 	}, &r.state)
 	require.NoError(t, err)
 	require.Len(t, inherited.layers, 3)
-	knownbug.ExpectFailure(t, "the first read of a fork whose ancestors renamed their refs exceeds the memory of a worker", func(t require.TestingT) {
-		require.LessOrEqual(t, retainedBytes+layerCopyCount*inherited.layers[2].GetRefBytes(), int64(runtimeBytes))
-	})
+	payload := layer.Encode(inherited.layers[2].ComputeDelta(new(layer.Layer)))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err = new(layer.Layer).ApplyEncodedDelta(payload)
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	// The payload coexists first with its frame, and then with what the decoder allocates.
+	loadBytes := len(payload) + max(len(payload), int(after.TotalAlloc-before.TotalAlloc))
+	require.LessOrEqual(t, retainedBytes+int64(loadBytes), int64(runtimeBytes))
 }

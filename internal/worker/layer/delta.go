@@ -17,8 +17,8 @@ type Delta struct {
 	// BaseEffectID is 0 if the base is the empty layer, so that the delta holds a whole layer.
 	BaseEffectID uint64
 	Summary      Summary
-	// Refs is sorted by name. An entry that is not stored removes the base's entry.
-	Refs []RefEntry
+	// An entry of Refs that is not stored removes the base's entry.
+	Refs *run
 	// RemovedOrdinals is sorted. Those packs are removed before AddedPacks are inserted.
 	RemovedOrdinals []int64
 	AddedPacks      []*Pack
@@ -45,15 +45,16 @@ func (l *Layer) ComputeDelta(base *Layer) *Delta {
 	return delta
 }
 
-func (l *Layer) listChangedRefs(base *Layer) (changed []RefEntry) {
+func (l *Layer) listChangedRefs(base *Layer) *run {
 	if len(base.runs) == 0 {
-		return MergeRefEntries(l)
+		return flattenRuns(l.runs)
 	}
 	sharedCount := l.countSharedRuns(base)
 	candidates := emptyRun
 	for _, unshared := range slices.Concat(base.runs[sharedCount:], l.runs[sharedCount:]) {
 		candidates = mergeRuns(candidates, unshared, false)
 	}
+	var changed []RefEntry
 	for index := range candidates.getLength() {
 		name := candidates.getName(index)
 		entry, _ := findEntry(l.runs, name)
@@ -61,7 +62,7 @@ func (l *Layer) listChangedRefs(base *Layer) (changed []RefEntry) {
 			changed = append(changed, entry)
 		}
 	}
-	return changed
+	return newRun(changed)
 }
 
 // countSharedRuns returns the number of leading runs that l and other have in the same memory.
@@ -89,8 +90,14 @@ func (p *Pack) equals(other *Pack) bool {
 // ApplyDelta takes over delta and returns its result, which shares the unchanged packs and refs
 // with l. It fails with status.Corrupt unless the base of delta is l or the empty layer.
 func (l *Layer) ApplyDelta(delta *Delta) (*Layer, error) {
+	refs := delta.Refs
+	if refs == nil {
+		return nil, status.Errorf(status.Corrupt, "the delta to seq %d has nil instead of a list of refs", delta.Summary.Seq)
+	}
 	if delta.BaseEffectID == 0 {
-		return New(&Contents{Summary: delta.Summary, Refs: delta.Refs, Packs: delta.AddedPacks}), nil
+		whole := New(&Contents{Summary: delta.Summary, Packs: delta.AddedPacks})
+		whole.runs = appendUnlessEmpty(nil, refs)
+		return whole, nil
 	}
 	if delta.BaseEffectID != l.EffectID {
 		return nil, status.Errorf(status.Corrupt, "the delta to seq %d has base effect id %x, expected %x",
@@ -102,11 +109,11 @@ func (l *Layer) ApplyDelta(delta *Delta) (*Layer, error) {
 	})
 	next := New(&Contents{Summary: delta.Summary, Packs: kept})
 	next.applyPacks(&Effect{AddedPacks: delta.AddedPacks})
-	if slices.ContainsFunc(delta.Refs, func(entry RefEntry) bool { return !entry.IsStored() }) {
+	if refs.hasUnstoredEntry() {
 		// In a newer run, the entry of a removed override would hide the inherited ref.
-		next.runs = appendUnlessEmpty(nil, mergeRuns(flattenRuns(l.runs), newRun(delta.Refs), true))
+		next.runs = appendUnlessEmpty(nil, mergeRuns(flattenRuns(l.runs), refs, true))
 	} else {
-		next.runs = appendRun(l.runs, delta.Refs)
+		next.runs = appendSortedRun(l.runs, refs)
 	}
 	return next, nil
 }

@@ -17,26 +17,27 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Summary")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Refs)))
-	for za0001 := range z.Refs {
-		o, err = z.Refs[za0001].MarshalMsg(o)
+	if z.Refs == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Refs.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Refs", za0001)
+			err = msgp.WrapError(err, "Refs")
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOrdinals)))
-	for za0002 := range z.RemovedOrdinals {
-		o = msgp.AppendInt64(o, z.RemovedOrdinals[za0002])
+	for za0001 := range z.RemovedOrdinals {
+		o = msgp.AppendInt64(o, z.RemovedOrdinals[za0001])
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AddedPacks)))
-	for za0003 := range z.AddedPacks {
-		if z.AddedPacks[za0003] == nil {
+	for za0002 := range z.AddedPacks {
+		if z.AddedPacks[za0002] == nil {
 			o = msgp.AppendNil(o)
 		} else {
-			o, err = z.AddedPacks[za0003].MarshalMsg(o)
+			o, err = z.AddedPacks[za0002].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "AddedPacks", za0003)
+				err = msgp.WrapError(err, "AddedPacks", za0002)
 				return
 			}
 		}
@@ -66,67 +67,65 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Summary")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Refs = nil
+	} else {
+		if z.Refs == nil {
+			z.Refs = new(run)
+		}
+		bts, err = z.Refs.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refs")
+			return
+		}
+	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Refs")
+		err = msgp.WrapError(err, "RemovedOrdinals")
 		return
 	}
-	if cap(z.Refs) >= int(zb0002) {
-		z.Refs = (z.Refs)[:zb0002]
+	if cap(z.RemovedOrdinals) >= int(zb0002) {
+		z.RemovedOrdinals = (z.RemovedOrdinals)[:zb0002]
 	} else {
-		z.Refs = make([]RefEntry, zb0002)
+		z.RemovedOrdinals = make([]int64, zb0002)
 	}
-	for za0001 := range z.Refs {
-		bts, err = z.Refs[za0001].UnmarshalMsg(bts)
+	for za0001 := range z.RemovedOrdinals {
+		z.RemovedOrdinals[za0001], bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Refs", za0001)
+			err = msgp.WrapError(err, "RemovedOrdinals", za0001)
 			return
 		}
 	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "RemovedOrdinals")
-		return
-	}
-	if cap(z.RemovedOrdinals) >= int(zb0003) {
-		z.RemovedOrdinals = (z.RemovedOrdinals)[:zb0003]
-	} else {
-		z.RemovedOrdinals = make([]int64, zb0003)
-	}
-	for za0002 := range z.RemovedOrdinals {
-		z.RemovedOrdinals[za0002], bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RemovedOrdinals", za0002)
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
 		err = msgp.WrapError(err, "AddedPacks")
 		return
 	}
-	if cap(z.AddedPacks) >= int(zb0004) {
-		z.AddedPacks = (z.AddedPacks)[:zb0004]
+	if cap(z.AddedPacks) >= int(zb0003) {
+		z.AddedPacks = (z.AddedPacks)[:zb0003]
 	} else {
-		z.AddedPacks = make([]*Pack, zb0004)
+		z.AddedPacks = make([]*Pack, zb0003)
 	}
-	for za0003 := range z.AddedPacks {
+	for za0002 := range z.AddedPacks {
 		if msgp.IsNil(bts) {
 			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
 				return
 			}
-			z.AddedPacks[za0003] = nil
+			z.AddedPacks[za0002] = nil
 		} else {
-			if z.AddedPacks[za0003] == nil {
-				z.AddedPacks[za0003] = new(Pack)
+			if z.AddedPacks[za0002] == nil {
+				z.AddedPacks[za0002] = new(Pack)
 			}
-			bts, err = z.AddedPacks[za0003].UnmarshalMsg(bts)
+			bts, err = z.AddedPacks[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AddedPacks", za0003)
+				err = msgp.WrapError(err, "AddedPacks", za0002)
 				return
 			}
 		}
@@ -137,16 +136,18 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Summary.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Refs {
-		s += z.Refs[za0001].Msgsize()
+	s = 1 + msgp.Uint64Size + z.Summary.Msgsize()
+	if z.Refs == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Refs.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.RemovedOrdinals) * (msgp.Int64Size)) + msgp.ArrayHeaderSize
-	for za0003 := range z.AddedPacks {
-		if z.AddedPacks[za0003] == nil {
+	for za0002 := range z.AddedPacks {
+		if z.AddedPacks[za0002] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.AddedPacks[za0003].Msgsize()
+			s += z.AddedPacks[za0002].Msgsize()
 		}
 	}
 	return

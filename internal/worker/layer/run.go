@@ -46,10 +46,13 @@ func newRun(entries []RefEntry) *run {
 
 func measureEntries(entries []RefEntry) (size int) {
 	for index := range entries {
-		ref := &entries[index].Ref
-		size += entryHeaderBytes + len(ref.ID.Bytes()) + len(ref.Peeled.Bytes()) + len(ref.Name)
+		size += measureEntry(&entries[index])
 	}
 	return size
+}
+
+func measureEntry(entry *RefEntry) int {
+	return entryHeaderBytes + len(entry.Ref.ID.Bytes()) + len(entry.Ref.Peeled.Bytes()) + len(entry.Ref.Name)
 }
 
 // viewBytes returns the memory of text, which must not be modified.
@@ -89,6 +92,15 @@ func (r *run) searchFrom(name string, start int) (index int, found bool) {
 func (r *run) searchRange(name string, start, end int) (index int, found bool) {
 	index, found = sort.Find(end-start, func(index int) int { return strings.Compare(name, r.getName(start+index)) })
 	return start + index, found
+}
+
+func (r *run) hasUnstoredEntry() bool {
+	for index := range r.getLength() {
+		if !r.getEncoded(index).isStored() {
+			return true
+		}
+	}
+	return false
 }
 
 // listEntries returns entries whose names alias the run.

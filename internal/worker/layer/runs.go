@@ -23,7 +23,11 @@ func appendRun(runs []*run, entries []RefEntry) []*run {
 	if len(entries) == 0 {
 		return runs
 	}
-	newest := sortEntries(entries, len(runs) == 0)
+	return appendSortedRun(runs, sortEntries(entries, len(runs) == 0))
+}
+
+// appendSortedRun returns runs overridden by newest, which has only stored entries if runs is empty.
+func appendSortedRun(runs []*run, newest *run) []*run {
 	for len(runs) > 0 && runs[len(runs)-1].getLength() <= runGrowthFactor*newest.getLength() {
 		newest = mergeRuns(runs[len(runs)-1], newest, len(runs) == 1)
 		runs = runs[:len(runs)-1]
