@@ -24,6 +24,7 @@ var version3Formats = []string{"table j", "table m", "cloned tips", "first rewin
 
 var version4Formats = []string{
 	"row X", "table P", "table y", "table z", "charged record", "landed commit", "fork branch", "collected gaps", "eventless count", "token key", "copied ref bytes",
+	"table D", "table L", "separate ref credit", "dropped target",
 }
 
 // expectedFormats lists what the data set of each release must contain.
@@ -93,7 +94,7 @@ func (s formatSet) addCatalog(rows catalog.Store) {
 	for _, row := range rows.Scan("i", "i") {
 		s.addIdempotencyRecord(row)
 	}
-	for _, table := range []string{"P", "d", "j", "m", "y", "z"} {
+	for _, table := range []string{"D", "L", "P", "d", "j", "m", "y", "z"} {
 		s.addIf(len(maps.Collect(rows.Scan(table, table))) > 0, "table "+table)
 	}
 	stored := catalog.New(rows, 0, nil)
@@ -132,9 +133,13 @@ func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *mod
 	s.addIf(record.EventlessCount > 0, "eventless count")
 	s.addIf(record.TokenKeyID != 0, "token key")
 	s.addIf(record.CopiedRefBytes != 0, "copied ref bytes")
+	s.addIf(record.HasSeparateRefCredit, "separate ref credit")
 	if _, err := os.Stat(repodb.GetPath(dataDirectory, state.ID)); err != nil || state.Seq == 0 {
 		return // An interrupted checkpoint may have removed the database of a deleted repository.
 	}
+	droppedTargets, _, err := repodb.ReadDroppedTargets(nil, dataDirectory, state.ID, 0)
+	require.NoError(t, err)
+	s.addIf(len(droppedTargets) > 0, "dropped target")
 	own, err := repodb.Load(nil, dataDirectory, state.GetSnapshot(), state.Seq)
 	require.NoError(t, err)
 	for _, pack := range own.Packs {

@@ -15,7 +15,7 @@ import (
 // version4Scenarios send the requests whose log entries or rows cluster version 4 has changed. They run
 // before the rise and after it, and assert the new behavior if dataSet.isAtVersion4 is set.
 var version4Scenarios = []func(d *dataSet, namespace string){
-	writeForkBranch, writeChargedRecords, writeLandedCommit, writePurgedFeed, writeCollectedGap,
+	writeForkBranch, writeChargedRecords, writeLandedCommit, writePurgedFeed, writeCollectedGap, writeForwardedLanding, writeDroppedTarget,
 	writeConditionalDeletions, writeSelfProtection, writeKeptTags, writeIdempotentRequests, writeTokens, writeRestoredBackup,
 }
 
@@ -50,6 +50,20 @@ func writeChargedRecords(d *dataSet, namespace string) {
 	for _, refspec := range []string{"main:temporary", ":temporary", "main:temporary", ":temporary"} {
 		target.RunGit("push", remote, refspec)
 	}
+}
+
+// writeForwardedLanding covers table L, and key ai of an advertisement call.
+func writeForwardedLanding(d *dataSet, namespace string) {
+	target := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/forwarded"})
+	target.CommitFile("landed", nil)
+	target.RunGit("-c", "http.extraHeader=X-Forwarded-For: 192.0.2.1", "push", d.node.GetRemote(target.Name), "main:refs/land/main")
+}
+
+// writeDroppedTarget covers the negative rows of table events.
+func writeDroppedTarget(d *dataSet, namespace string) {
+	target := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/rewound"})
+	d.pushCommit(target, smallPushBytes)
+	d.rewindMain(target)
 }
 
 // writeLandedCommit covers key d of a landing. Its request is repeated after the commit was removed.

@@ -22,6 +22,16 @@ func TestApply_changesOfClusterVersion4DoNotAffectVersion3(t *testing.T) {
 		manyPins = append(manyPins, Command{Commit: &Commit{Repo: parent, ExpectedSeq: seq}},
 			Command{Pin: &AddPins{Parent: parent, Forks: []model.RepoID{{1, 1}, {1, 2}, {1, 3}}, IsUpdate: seq > 0}})
 	}
+	// The first of these forks has four pins. Its removal takes the number of pins below a power of two, but not that of the forks.
+	var forks []model.RepoID
+	for index := range 2*maxAlwaysReviewedForks - 1 {
+		forks = append(forks, model.RepoID{2, byte(index)})
+	}
+	unpinning := []Command{{Commit: &Commit{Repo: parent}}, {Pin: &AddPins{Parent: parent, Forks: forks}}}
+	for seq := range uint64(3) {
+		unpinning = append(unpinning, Command{Commit: &Commit{Repo: parent, ExpectedSeq: seq + 1}}, Command{Pin: &AddPins{Parent: parent, Forks: forks[:1], IsUpdate: true}})
+	}
+	unpinning = append(unpinning, Command{Delete: &parent}, Command{Unpin: &PinKey{Parent: parent, Fork: forks[0]}})
 	for name, test := range map[string]struct {
 		commands  []Command
 		isChanged func(*Catalog) bool
@@ -56,6 +66,9 @@ func TestApply_changesOfClusterVersion4DoNotAffectVersion3(t *testing.T) {
 			{Delete: &fork, RestoreWindow: 1000}, {Restore: &Restore{Name: "a/b"}},
 		}, hasReview},
 		"the limit of reviews counts forks": {append(manyPins, Command{Delete: &parent}), hasReview},
+		"removed update pins request no review": {unpinning, func(c *Catalog) bool {
+			return c.ListHousekeepingTasks(HousekeepingTask{}, 0, 1)[0].Index < c.GetAppliedIndex()
+		}},
 	} {
 		for _, version := range []model.ClusterVersion{model.ClusterVersion3, model.ClusterVersion4} {
 			c, _ := newCatalogWithRepository(t)
@@ -66,4 +79,14 @@ func TestApply_changesOfClusterVersion4DoNotAffectVersion3(t *testing.T) {
 			require.Equal(t, version == model.ClusterVersion4, test.isChanged(c), "%s, at version %d", name, version)
 		}
 	}
+}
+
+// Command.SetVersion keeps FeedDeliveries out of a command of cluster version 3.
+func TestApply_writesTableGOnlyAfterAFeedDelivery(t *testing.T) {
+	c, _ := newCatalogWithRepository(t)
+	applyNext(t, c, Command{Version: model.ClusterVersion3, Recovery: &Recovery{Epoch: 1}})
+	require.False(t, c.HasKeptFeedsUntil(model.FeedCursor{}))
+	applyNext(t, c, Command{Version: model.ClusterVersion4, FeedDeliveries: []FeedDelivery{{Shard: 1}}})
+	applyNext(t, c, Command{Version: model.ClusterVersion4, Recovery: &Recovery{Epoch: 2}})
+	require.True(t, c.HasKeptFeedsUntil(model.FeedCursor{Epoch: 1}))
 }

@@ -40,8 +40,9 @@ type testCluster struct {
 	// stepHook is that of every node, and retention its RestoreWindow and UnreachableRetention.
 	stepHook  stepHook
 	retention time.Duration
-	// isAtVersion2 is set while the nodes have not learned of cluster version 3.
+	// isAtVersion2 or isAtVersion3 is set while the nodes have not learned of the next cluster version.
 	isAtVersion2    atomic.Bool
+	isAtVersion3    atomic.Bool
 	isLogBacklogged atomic.Bool
 }
 
@@ -52,6 +53,9 @@ func newTestCluster(t *testing.T, voters ...[]model.NodeID) *testCluster {
 func (c *testCluster) GetClusterVersion() model.ClusterVersion {
 	if c.isAtVersion2.Load() {
 		return model.ClusterVersion2
+	}
+	if c.isAtVersion3.Load() {
+		return model.ClusterVersion3
 	}
 	return model.SupportedClusterVersion
 }
