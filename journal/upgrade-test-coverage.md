@@ -4,11 +4,17 @@ Each gate below was removed, one at a time, and a test then failed.
 
 | Test | Gates |
 | --- | --- |
-| `TestUpgrade_version4FormatsWaitForTheLastReleasedNode` | Keys `FB` and `SP`, row `X`, tables `y` and `z`, the landed commit, the record of a commit, collected gaps, keys `EC`, `TK` and `C`, command keys `tk`, `m`, `ps`, `sp` and `uw`, the gateway's check of `if_unwritten`, the revocations of a backup |
+| `TestUpgrade_version4FormatsWaitForTheLastReleasedNode` | Keys `FB` and `SP`, row `X`, tables `y` and `z`, the negative rows of `events`, the landed commit, the record of a commit, collected gaps, keys `EC`, `TK` and `C`, command keys `tk`, `m`, `ps`, `sp` and `uw`, the gateway's check of `if_unwritten`, the revocations of a backup |
 | `TestUpgrade_forcedRecoveryWritesVersion4FormatsOnlyAfterTheRise` | Command `hl`, key `rq` |
 | `TestUpgrade_forkKeepsTheCommitThatItsPurgedParentNamedAgain` | Method 158 |
 | `TestUpgrade_ownerWritesVersion3FormatsOnlyAfterItsLastReleasedFollower` | Key `B` |
 | `TestApply_changesOfClusterVersion4DoNotAffectVersion3`, which runs no released binary | Tables `g`, `h` and `J`, the epoch of a feed event, the lineage of a restored pin, reviews, a commit with a used key |
+| The tests of `shard/owner/version3_test.go`, which run none either | Command keys `fd`, `qc`, `T`, `S` and `ps`, the counts of a collection, the cursor of a feed delivery, the gaps of a restored repository, a push's check of its ancestors' epochs |
+| `TestListNewEpochCommits_needsClusterVersion4` | Key `ec` of the placement map |
+| `TestDemotion_sendsLivenessQueriesFromClusterVersion4` | The Raft messages that ask whether a voter is heard |
+
+The first test also finds tables `D` and `L` and key `SR` only after the rise. Table `L` and the id of an advertisement are stored only with key `ps`, and table `G`
+only after a row of `D` (`TestApply_writesTableGOnlyAfterAFeedDelivery`).
 
 Methods 43 and 163 have no gate of their own. Their tests failed when the handler of 43 did nothing, and when an error of 163 was fatal.
 
@@ -17,10 +23,8 @@ These changes failed no test:
 | Change | Reason |
 | --- | --- |
 | The deferred-append marker is sent at version 2 | Followers of 679e562 still stored every entry. `TestDeferral_needsABusyLeaderAndClusterVersion3` checks the gate. A planted panic showed that the upgrade test sends the marker to 5c1499f |
-| A push confirms its ancestors' epochs at version 3 | It stores nothing, and no scenario pushes to a fork whose recovered ancestor has a released owner |
 | Method 145 has the number 140 | Probably because method 143 carries the request between nodes. Two tests assert the nodes that a mixed cluster reports |
-| At version 3, the removal of a fork's update pins does not count towards the next review | No test has enough pins on a deleted ancestor |
 
 The limit of idempotency records needs 16 MiB of them, so the upgrade test checks only their rows.
 
-No scenario asserts the effect of tables `D`, `G` and `L`, keys `ec`, `T` and `S`, or the negative rows of `events` on upgraded data.
+No scenario asserts the effect of tables `D`, `G` and `L`, keys `ec`, `T` and `S`, or the negative rows of `events` on upgraded data. Only their gates are tested.

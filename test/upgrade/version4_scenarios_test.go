@@ -15,7 +15,7 @@ import (
 // version4Scenarios send the requests whose log entries or rows cluster version 4 has changed. They run
 // before the rise and after it, and assert the new behavior if dataSet.isAtVersion4 is set.
 var version4Scenarios = []func(d *dataSet, namespace string){
-	writeForkBranch, writeChargedRecords, writeLandedCommit, writePurgedFeed, writeCollectedGap, writeForwardedLanding, writeDroppedTarget,
+	writeForkBranch, writeChargedRecords, writeLandedCommit, writePurgedFeed, writeCollectedGap, writeForwardedLanding, writeDroppedTarget, writeFeedDelivery,
 	writeConditionalDeletions, writeSelfProtection, writeKeptTags, writeIdempotentRequests, writeTokens, writeRestoredBackup,
 }
 
@@ -79,6 +79,23 @@ func writeLandedCommit(d *dataSet, namespace string) {
 	require.Positive(d.t, d.pruneNow(target).RemovedObjects)
 }
 
+func (d *dataSet) openFeed(url string) io.ReadCloser {
+	ctx, cancel := context.WithTimeout(d.t.Context(), testcluster.Timeout)
+	d.t.Cleanup(cancel)
+	feedRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	require.NoError(d.t, err)
+	feedRequest.Header.Set("Authorization", "Bearer "+d.cluster.AdminToken)
+	response, err := http.DefaultClient.Do(feedRequest)
+	require.NoError(d.t, err)
+	require.Equal(d.t, http.StatusOK, response.StatusCode)
+	return response.Body
+}
+
+// writeFeedDelivery covers table D, to which the first subscriber of a namespace feed adds a row.
+func writeFeedDelivery(d *dataSet, namespace string) {
+	require.NoError(d.t, d.openFeed(d.node.URL+"/v1/namespaces/"+namespace+"/events").Close())
+}
+
 // writePurgedFeed covers table z and key c of a feed event. The feed's gateway is paused until the repository is purged.
 func writePurgedFeed(d *dataSet, namespace string) {
 	target := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/purged"})
@@ -96,18 +113,12 @@ func writePurgedFeed(d *dataSet, namespace string) {
 		pushAndPurge()
 		return
 	}
-	ctx, cancel := context.WithTimeout(d.t.Context(), testcluster.Timeout)
-	defer cancel()
-	feedRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, gateway.URL+"/v1/repos/"+target.Name+"/events", nil)
-	require.NoError(d.t, err)
-	feedRequest.Header.Set("Authorization", "Bearer "+d.cluster.AdminToken)
-	response, err := http.DefaultClient.Do(feedRequest)
-	require.NoError(d.t, err)
-	defer response.Body.Close()
+	feed := d.openFeed(gateway.URL + "/v1/repos/" + target.Name + "/events")
+	defer feed.Close()
 	gateway.Pause()
 	commits := pushAndPurge()
 	gateway.Resume()
-	events, err := io.ReadAll(response.Body)
+	events, err := io.ReadAll(feed)
 	require.NoError(d.t, err)
 	for _, commit := range commits {
 		require.Contains(d.t, string(events), fmt.Sprintf(`"new":%q`, commit))
