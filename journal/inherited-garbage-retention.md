@@ -38,7 +38,4 @@ A list is unknown if an ancestor gave no answer, lacks an event since its first 
 then counts as expired while that one is recent. Cost: such garbage stays longer, a record grows by up to 256 ids, and each flattening makes one call for each recent ancestor.
 The tests are `TestSetInheritedRetention_listsWhatAFlattenedAncestorDropped`, `TestHost_Compact_keepsWhatACopiedAncestorNamedAgain` and `TestHost_Compact_keepsOldGarbageIfAnEventOfARecentAncestorHasExpired`.
 
-Open: a backup has neither ref events nor `CopiedTargets`, as an independent model-run review noted. A restore starts the retention again, also for later forks,
-unless the restored fork inherits old layers that are still in the cluster. From reading the code, a fork of it can then lose an object of those layers that a ref
-named and left on the day of the backup. Reporting the targets of a restored repository as unknown was rejected, because each flattening would pass that on
-and stop the collections of a busy chain. The test is `TestListFormerTargets_knownIssueOmitsThoseOfARestoredRepository`.
+A restore [lost these targets](restored-former-targets.md) too.

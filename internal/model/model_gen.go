@@ -338,40 +338,10 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.CopiedTargets == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// check for omitted fields
-				zb0002Len := uint32(2)
-				var zb0002Mask uint8 /* 2 bits */
-				_ = zb0002Mask
-				if z.CopiedTargets.IDs == nil {
-					zb0002Len--
-					zb0002Mask |= 0x1
-				}
-				if z.CopiedTargets.IsUnknown == false {
-					zb0002Len--
-					zb0002Mask |= 0x2
-				}
-				// variable map header, size zb0002Len
-				o = append(o, 0x80|uint8(zb0002Len))
-
-				// skip if no fields are to be emitted
-				if zb0002Len != 0 {
-					if (zb0002Mask & 0x1) == 0 { // if not omitted
-						// string "i"
-						o = append(o, 0xa1, 0x69)
-						o = msgp.AppendArrayHeader(o, uint32(len(z.CopiedTargets.IDs)))
-						for za0004 := range z.CopiedTargets.IDs {
-							o, err = z.CopiedTargets.IDs[za0004].MarshalMsg(o)
-							if err != nil {
-								err = msgp.WrapError(err, "CopiedTargets", "IDs", za0004)
-								return
-							}
-						}
-					}
-					if (zb0002Mask & 0x2) == 0 { // if not omitted
-						// string "u"
-						o = append(o, 0xa1, 0x75)
-						o = msgp.AppendBool(o, z.CopiedTargets.IsUnknown)
-					}
+				o, err = z.CopiedTargets.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CopiedTargets")
+					return
 				}
 			}
 		}
@@ -405,25 +375,25 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0003Len := uint32(3)
-				var zb0003Mask uint8 /* 3 bits */
-				_ = zb0003Mask
+				zb0002Len := uint32(3)
+				var zb0002Mask uint8 /* 3 bits */
+				_ = zb0002Mask
 				if z.Collection.IsImmediate == false {
-					zb0003Len--
-					zb0003Mask |= 0x4
+					zb0002Len--
+					zb0002Mask |= 0x4
 				}
-				// variable map header, size zb0003Len
-				o = append(o, 0x80|uint8(zb0003Len))
+				// variable map header, size zb0002Len
+				o = append(o, 0x80|uint8(zb0002Len))
 
 				// skip if no fields are to be emitted
-				if zb0003Len != 0 {
+				if zb0002Len != 0 {
 					// string "s"
 					o = append(o, 0xa1, 0x73)
 					o = msgp.AppendUint64(o, z.Collection.FirstSeq)
 					// string "y"
 					o = append(o, 0xa1, 0x79)
 					o = msgp.AppendInt64(o, z.Collection.InheritedBytes)
-					if (zb0003Mask & 0x4) == 0 { // if not omitted
+					if (zb0002Mask & 0x4) == 0 { // if not omitted
 						// string "n"
 						o = append(o, 0xa1, 0x6e)
 						o = msgp.AppendBool(o, z.Collection.IsImmediate)
@@ -555,52 +525,10 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CopiedTargets == nil {
 					z.CopiedTargets = new(TargetList)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.CopiedTargets.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CopiedTargets")
 					return
-				}
-				for zb0004 > 0 {
-					zb0004--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "CopiedTargets")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "i":
-						var zb0005 uint32
-						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CopiedTargets", "IDs")
-							return
-						}
-						if cap(z.CopiedTargets.IDs) >= int(zb0005) {
-							z.CopiedTargets.IDs = (z.CopiedTargets.IDs)[:zb0005]
-						} else {
-							z.CopiedTargets.IDs = make([]object.ID, zb0005)
-						}
-						for za0004 := range z.CopiedTargets.IDs {
-							bts, err = z.CopiedTargets.IDs[za0004].UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "CopiedTargets", "IDs", za0004)
-								return
-							}
-						}
-					case "u":
-						z.CopiedTargets.IsUnknown, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CopiedTargets", "IsUnknown")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CopiedTargets")
-							return
-						}
-					}
 				}
 			}
 		case "F":
@@ -643,14 +571,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Collection == nil {
 					z.Collection = new(CollectionChange)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Collection")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0004 > 0 {
+					zb0004--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Collection")
@@ -712,11 +640,7 @@ func (z *Change) Msgsize() (s int) {
 	if z.CopiedTargets == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 2 + msgp.ArrayHeaderSize
-		for za0004 := range z.CopiedTargets.IDs {
-			s += z.CopiedTargets.IDs[za0004].Msgsize()
-		}
-		s += 2 + msgp.BoolSize
+		s += z.CopiedTargets.Msgsize()
 	}
 	s += 2
 	if z.ForkPoint == nil {
@@ -4597,40 +4521,10 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.CopiedTargets == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// check for omitted fields
-				zb0003Len := uint32(2)
-				var zb0003Mask uint8 /* 2 bits */
-				_ = zb0003Mask
-				if z.CopiedTargets.IDs == nil {
-					zb0003Len--
-					zb0003Mask |= 0x1
-				}
-				if z.CopiedTargets.IsUnknown == false {
-					zb0003Len--
-					zb0003Mask |= 0x2
-				}
-				// variable map header, size zb0003Len
-				o = append(o, 0x80|uint8(zb0003Len))
-
-				// skip if no fields are to be emitted
-				if zb0003Len != 0 {
-					if (zb0003Mask & 0x1) == 0 { // if not omitted
-						// string "i"
-						o = append(o, 0xa1, 0x69)
-						o = msgp.AppendArrayHeader(o, uint32(len(z.CopiedTargets.IDs)))
-						for za0005 := range z.CopiedTargets.IDs {
-							o, err = z.CopiedTargets.IDs[za0005].MarshalMsg(o)
-							if err != nil {
-								err = msgp.WrapError(err, "CopiedTargets", "IDs", za0005)
-								return
-							}
-						}
-					}
-					if (zb0003Mask & 0x2) == 0 { // if not omitted
-						// string "u"
-						o = append(o, 0xa1, 0x75)
-						o = msgp.AppendBool(o, z.CopiedTargets.IsUnknown)
-					}
+				o, err = z.CopiedTargets.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CopiedTargets")
+					return
 				}
 			}
 		}
@@ -4656,8 +4550,8 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
-			for za0007 := range z.ReadRepos {
-				o = msgp.AppendBytes(o, (z.ReadRepos[za0007])[:])
+			for za0006 := range z.ReadRepos {
+				o = msgp.AppendBytes(o, (z.ReadRepos[za0006])[:])
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
@@ -4933,52 +4827,10 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CopiedTargets == nil {
 					z.CopiedTargets = new(TargetList)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.CopiedTargets.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CopiedTargets")
 					return
-				}
-				for zb0006 > 0 {
-					zb0006--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "CopiedTargets")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "i":
-						var zb0007 uint32
-						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CopiedTargets", "IDs")
-							return
-						}
-						if cap(z.CopiedTargets.IDs) >= int(zb0007) {
-							z.CopiedTargets.IDs = (z.CopiedTargets.IDs)[:zb0007]
-						} else {
-							z.CopiedTargets.IDs = make([]object.ID, zb0007)
-						}
-						for za0005 := range z.CopiedTargets.IDs {
-							bts, err = z.CopiedTargets.IDs[za0005].UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "CopiedTargets", "IDs", za0005)
-								return
-							}
-						}
-					case "u":
-						z.CopiedTargets.IsUnknown, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CopiedTargets", "IsUnknown")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CopiedTargets")
-							return
-						}
-					}
 				}
 			}
 		case "X":
@@ -5005,21 +4857,21 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "G":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ReadRepos")
 				return
 			}
-			if cap(z.ReadRepos) >= int(zb0008) {
-				z.ReadRepos = (z.ReadRepos)[:zb0008]
+			if cap(z.ReadRepos) >= int(zb0006) {
+				z.ReadRepos = (z.ReadRepos)[:zb0006]
 			} else {
-				z.ReadRepos = make([]RepoID, zb0008)
+				z.ReadRepos = make([]RepoID, zb0006)
 			}
-			for za0007 := range z.ReadRepos {
-				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0007])[:])
+			for za0006 := range z.ReadRepos {
+				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0006])[:])
 				if err != nil {
-					err = msgp.WrapError(err, "ReadRepos", za0007)
+					err = msgp.WrapError(err, "ReadRepos", za0006)
 					return
 				}
 			}
@@ -5037,13 +4889,13 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "SP":
 			{
-				var zb0009 uint8
-				zb0009, bts, err = msgp.ReadUint8Bytes(bts)
+				var zb0007 uint8
+				zb0007, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SelfProtections")
 					return
 				}
-				z.SelfProtections = Protections(zb0009)
+				z.SelfProtections = Protections(zb0007)
 			}
 		case "EC":
 			z.EventlessCount, bts, err = msgp.ReadUint64Bytes(bts)
@@ -5102,11 +4954,7 @@ func (z *Repository) Msgsize() (s int) {
 	if z.CopiedTargets == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 2 + msgp.ArrayHeaderSize
-		for za0005 := range z.CopiedTargets.IDs {
-			s += z.CopiedTargets.IDs[za0005].Msgsize()
-		}
-		s += 2 + msgp.BoolSize
+		s += z.CopiedTargets.Msgsize()
 	}
 	s += 2
 	if z.LostLayer == nil {
@@ -5457,8 +5305,8 @@ func (z Strategy) Msgsize() (s int) {
 func (z *TargetList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
 	_ = zb0001Mask
 	if z.IDs == nil {
 		zb0001Len--
@@ -5467,6 +5315,10 @@ func (z *TargetList) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.IsUnknown == false {
 		zb0001Len--
 		zb0001Mask |= 0x2
+	}
+	if z.RestoredAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5489,6 +5341,11 @@ func (z *TargetList) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendBool(o, z.IsUnknown)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendInt64(o, z.RestoredAt)
 		}
 	}
 	return
@@ -5537,6 +5394,12 @@ func (z *TargetList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsUnknown")
 				return
 			}
+		case "r":
+			z.RestoredAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredAt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5555,7 +5418,7 @@ func (z *TargetList) Msgsize() (s int) {
 	for za0001 := range z.IDs {
 		s += z.IDs[za0001].Msgsize()
 	}
-	s += 2 + msgp.BoolSize
+	s += 2 + msgp.BoolSize + 2 + msgp.Int64Size
 	return
 }
 

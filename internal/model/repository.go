@@ -136,7 +136,7 @@ type Repository struct {
 	CopiedRefBytes int64 `msg:"R,omitempty"`
 	// HasSeparateRefCredit is set if CopiedBytes is known to include no refs.
 	HasSeparateRefCredit bool `msg:"SR,omitempty"`
-	// CopiedTargets is the union of those of each Change.
+	// CopiedTargets is the union of those of each Change. A restore sets its RestoredAt from cluster version 4.
 	CopiedTargets *TargetList `msg:"CT,omitempty"`
 	// LostLayer is an inherited layer that a forced recovery has dropped. It needs cluster version 4.
 	LostLayer *Snapshot `msg:"X,omitempty"`

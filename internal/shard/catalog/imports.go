@@ -145,7 +145,7 @@ func (c *Catalog) publishImport(imported, source *model.Repository, now int64) {
 	published := source.SelectBackedUpFields()
 	state, hasGarbage := &published.State, published.GarbageMark != nil
 	state.ID, state.Seq, state.EffectID, state.Epochs = imported.State.ID, imported.State.Seq, imported.State.EffectID, imported.State.Epochs
-	published.Name, published.SizeBytes = imported.Name, imported.SizeBytes
+	published.Name, published.SizeBytes, published.CopiedTargets = imported.Name, imported.SizeBytes, imported.CopiedTargets
 	published.PinCount, published.PinnedAncestors = imported.PinCount, imported.PinnedAncestors
 	published.Phase, published.GarbageMark, published.Origin = model.Live, nil, source.Origin
 	c.putRepository(&published)

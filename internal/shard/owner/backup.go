@@ -93,6 +93,9 @@ func (l leader) beginImport(ctx context.Context, call *backupapi.BeginCall) (*ba
 	} else {
 		command.ID.Repo = model.NewRepoID(l.shard.id)
 		command.Create = &model.Repository{State: model.RepoState{ID: command.ID.Repo}, Name: call.Name, Phase: model.Importing}
+		if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
+			command.Create.CopiedTargets = &model.TargetList{RestoredAt: l.readClock().latest}
+		}
 		response.Import = &command.ID
 	}
 	_, err = l.propose(&catalog.Command{Import: command})

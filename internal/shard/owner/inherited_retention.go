@@ -36,6 +36,9 @@ func (l leader) setInheritedRetention(ctx context.Context, request *actorapi.Sta
 		})
 	}
 	calls.Wait()
+	if slices.ContainsFunc(request.FormerTargets, func(targets *model.TargetList) bool { return targets != nil && targets.RestoredAt > expiryTime }) {
+		return
+	}
 	request.ExpiredLayerCount = expiredCount
 	request.IsRestrictionExpired = ancestors.isRestrictionExpired(lineage, expiredCount, l.service.config.UnreachableRetention.Milliseconds())
 }

@@ -3,13 +3,14 @@ package owner
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -61,13 +62,27 @@ func TestSetInheritedRetention_listsWhatAFlattenedAncestorDropped(t *testing.T) 
 	}
 }
 
-func TestListFormerTargets_knownIssueOmitsThoseOfARestoredRepository(t *testing.T) {
+func TestSetInheritedRetention_expiresNoLayerDuringTheRetentionOfARestore(t *testing.T) {
 	t.Parallel()
-	l := startRoutedCluster(t).waitForLeader(1)
-	id := addRecord(t, l, model.Repository{Origin: &model.VersionMapping{Source: model.Snapshot{Seq: 2}, Restored: model.Snapshot{Seq: 1}}})
-	targets, err := l.listFormerTargets(t.Context(), &checkLayerCall{Layer: model.Snapshot{Repo: id, Seq: 1}})
+	c := startRoutedCluster(t)
+	l, startTime := c.waitForLeader(1), time.Now()
+	begun, err := l.beginImport(t.Context(), &backupapi.BeginCall{Name: c.newTarget(1).Name, IsPublished: true})
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "a backup omits the former targets of refs", func(t require.TestingT) { require.True(t, targets.IsUnknown) })
+	_, err = l.finishImport(t.Context(), &backupapi.FinishCall{Import: *begun.Import, Repository: &model.Repository{Origin: new(model.VersionMapping)}})
+	require.NoError(t, err)
+	root, expired, restored := model.Snapshot{Repo: model.NewRepoID(1)}, model.Snapshot{Repo: addRecord(t, l, model.Repository{})}, model.Snapshot{Repo: begun.Import.Repo}
+	targets, err := l.listFormerTargets(t.Context(), &checkLayerCall{Layer: restored})
+	require.NoError(t, err)
+	for name, fork := range map[string]*model.Repository{
+		"inherited": {State: model.RepoState{Lineage: model.Lineage{Ancestors: []model.Snapshot{root, expired, restored}}}},
+		"flattened": {State: model.RepoState{Lineage: model.Lineage{Ancestors: []model.Snapshot{root, expired}}}, CopiedTargets: targets},
+	} {
+		for expiryTime, expectedCount := range map[time.Time]int{startTime.Add(-time.Hour): 0, startTime.Add(time.Hour): 1} {
+			request := &actorapi.StageRequest{ClusterVersion: model.ClusterVersion4}
+			l.setInheritedRetention(t.Context(), request, fork, ancestorStates{expired.Repo: {CreatedAt: 1}}, expiryTime.UnixMilli())
+			require.Equal(t, expectedCount, request.ExpiredLayerCount, name)
+		}
+	}
 }
 
 func TestAncestorStates_isRestrictionExpired_needsAnExpiredDescendantOfTheSource(t *testing.T) {
