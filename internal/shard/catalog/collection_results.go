@@ -1,26 +1,21 @@
 package catalog
 
-import (
-	"time"
+// makeCollectionResultKey is shorter than the key of a client's idempotency record, so the two cannot collide.
+func makeCollectionResultKey(nonce uint64) string { return appendNumber(idempotencyRecordTable, nonce) }
 
-	"gitfleet/internal/model"
-)
-
-// maxCollectionResultAge keeps the result of a request from a later one that reuses its expired idempotency key.
-const maxCollectionResultAge = 12 * time.Hour
-
-// GetCollectionResult returns the sum of the results with nonce in the attempt log. now is in Unix milliseconds.
-func (c *Catalog) GetCollectionResult(nonce uint64, now int64) (result CollectionResult) {
-	_, data := c.attempts.findRecord(model.Attempt{Nonce: nonce})
-	if _, err := result.UnmarshalMsg(data); err != nil || nonce == 0 || now-result.Time > maxCollectionResultAge.Milliseconds() {
-		return CollectionResult{}
+// GetCollectionResult returns the sum of the committed results with nonce, for idempotencyRecordRetention after the first.
+func (c *Catalog) GetCollectionResult(nonce uint64) (result CollectionResult) {
+	if row := getRow[idempotencyRecordRow](&c.overlay, makeCollectionResultKey(nonce)); row != nil {
+		_, _ = result.UnmarshalMsg(row.Data) // addCollectionResult has encoded it.
 	}
 	return result
 }
 
 func (c *Catalog) addCollectionResult(result CollectionResult, now int64) {
-	previous := c.GetCollectionResult(result.Nonce, now)
-	result.ObjectCount, result.Bytes, result.Time = result.ObjectCount+previous.ObjectCount, result.Bytes+previous.Bytes, now
-	data, _ := result.MarshalMsg(nil) // It has no field that can fail.
-	c.attempts.addRecord(attemptRecord{Nonce: result.Nonce, Index: c.applied}, data)
+	key, previous := makeCollectionResultKey(result.Nonce), c.GetCollectionResult(result.Nonce)
+	if previous.Nonce == 0 {
+		c.scheduleExpiry(now+idempotencyRecordRetention.Milliseconds(), key)
+	}
+	result.ObjectCount, result.Bytes = result.ObjectCount+previous.ObjectCount, result.Bytes+previous.Bytes
+	c.putRow(key, &idempotencyRecordRow{Data: appendValue(nil, &result)})
 }

@@ -201,8 +201,6 @@ type CollectionResult struct {
 	Nonce       uint64 `msg:"n"`
 	ObjectCount int64  `msg:"o"`
 	Bytes       int64  `msg:"b"`
-	// Time is that of the last commit. The catalog sets it.
-	Time int64 `msg:"t,omitempty"`
 }
 
 // Push is what the catalog records of an applied push.

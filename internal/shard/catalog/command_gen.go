@@ -211,36 +211,18 @@ func (z *ClonedTips) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *CollectionResult) MarshalMsg(b []byte) (o []byte, err error) {
+func (z CollectionResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
-	_ = zb0001Mask
-	if z.Time == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x8
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "n"
-		o = append(o, 0xa1, 0x6e)
-		o = msgp.AppendUint64(o, z.Nonce)
-		// string "o"
-		o = append(o, 0xa1, 0x6f)
-		o = msgp.AppendInt64(o, z.ObjectCount)
-		// string "b"
-		o = append(o, 0xa1, 0x62)
-		o = msgp.AppendInt64(o, z.Bytes)
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "t"
-			o = append(o, 0xa1, 0x74)
-			o = msgp.AppendInt64(o, z.Time)
-		}
-	}
+	// map header, size 3
+	// string "n"
+	o = append(o, 0x83, 0xa1, 0x6e)
+	o = msgp.AppendUint64(o, z.Nonce)
+	// string "o"
+	o = append(o, 0xa1, 0x6f)
+	o = msgp.AppendInt64(o, z.ObjectCount)
+	// string "b"
+	o = append(o, 0xa1, 0x62)
+	o = msgp.AppendInt64(o, z.Bytes)
 	return
 }
 
@@ -280,12 +262,6 @@ func (z *CollectionResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Bytes")
 				return
 			}
-		case "t":
-			z.Time, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Time")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -299,8 +275,8 @@ func (z *CollectionResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *CollectionResult) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size
+func (z CollectionResult) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size
 	return
 }
 
@@ -2558,11 +2534,16 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.CollectionResult == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				o, err = z.CollectionResult.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CollectionResult")
-					return
-				}
+				// map header, size 3
+				// string "n"
+				o = append(o, 0x83, 0xa1, 0x6e)
+				o = msgp.AppendUint64(o, z.CollectionResult.Nonce)
+				// string "o"
+				o = append(o, 0xa1, 0x6f)
+				o = msgp.AppendInt64(o, z.CollectionResult.ObjectCount)
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o = msgp.AppendInt64(o, z.CollectionResult.Bytes)
 			}
 		}
 	}
@@ -2689,10 +2670,45 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CollectionResult == nil {
 					z.CollectionResult = new(CollectionResult)
 				}
-				bts, err = z.CollectionResult.UnmarshalMsg(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CollectionResult")
 					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CollectionResult")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "n":
+						z.CollectionResult.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CollectionResult", "Nonce")
+							return
+						}
+					case "o":
+						z.CollectionResult.ObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CollectionResult", "ObjectCount")
+							return
+						}
+					case "b":
+						z.CollectionResult.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CollectionResult", "Bytes")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CollectionResult")
+							return
+						}
+					}
 				}
 			}
 		default:
@@ -2723,7 +2739,7 @@ func (z *Commit) Msgsize() (s int) {
 	if z.CollectionResult == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.CollectionResult.Msgsize()
+		s += 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size
 	}
 	return
 }

@@ -93,9 +93,9 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 		return nil, err
 	}
 	getResult := func(c *catalog.Catalog) catalog.CollectionResult {
-		return c.GetCollectionResult(call.Nonce, time.Now().UnixMilli())
+		return c.GetCollectionResult(call.Nonce)
 	}
-	before, err := replica.QueryCatalog(l.replica, getResult) // The attempt log may drop it during a long collection.
+	before, err := replica.QueryCatalog(l.replica, getResult) // It may expire during a long collection.
 	if err != nil {
 		return nil, err
 	}
