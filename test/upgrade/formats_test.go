@@ -23,7 +23,7 @@ var version1Formats = []string{"inline pack", "pack file", "restricted lineage"}
 var version3Formats = []string{"table j", "table m", "cloned tips", "first rewind", "collected versions", "backup origin", "copied bytes"}
 
 var version4Formats = []string{
-	"row X", "table P", "table y", "table z", "charged record", "landed commit", "fork branch", "collected gaps", "eventless count", "token key", "copied ref bytes",
+	"row X", "table P", "table y", "table z", "charged record", "landed commit", "fork branch", "collected gaps", "eventless count", "token key", "copied ref bytes", "restore time",
 	"table D", "table L", "separate ref credit", "dropped target",
 }
 
@@ -132,6 +132,7 @@ func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *mod
 	s.addIf(len(state.Collected.Gaps) > 0, "collected gaps")
 	s.addIf(record.EventlessCount > 0, "eventless count")
 	s.addIf(record.TokenKeyID != 0, "token key")
+	s.addIf(record.CopiedTargets != nil && record.CopiedTargets.RestoredAt != 0, "restore time")
 	s.addIf(record.CopiedRefBytes != 0, "copied ref bytes")
 	s.addIf(record.HasSeparateRefCredit, "separate ref credit")
 	if _, err := os.Stat(repodb.GetPath(dataDirectory, state.ID)); err != nil || state.Seq == 0 {
