@@ -5,4 +5,5 @@
 - **Cause:** Git passes the name to iconv, and the server knew only the WHATWG names.
 - **Fix:** `findEncoding` also tries the IANA names, a table of iconv's aliases, and the name without separators.
 - **Test:** `TestConvertToUTF8_acceptsIconvNames`.
-- **Open:** `golang.org/x/text` has no decoder for EUC-TW, ISO-2022-KR, JOHAB and other rare encodings, and iconv would need cgo. `TestConvertToUTF8_encodingWithoutDecoder` is expected to fail.
+- **Rare encodings:** `golang.org/x/text` has no decoder for EUC-TW, ISO-2022-KR, JOHAB and others. They now go to the C library's iconv, as in Git. The binary already links that library for SQLite. `TestConvertToUTF8_usesIconvForRareEncodings` shows it.
+- **Cost:** A worker loads the host's iconv module for such a commit. Without the module, the text stays unconverted.

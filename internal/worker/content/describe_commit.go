@@ -40,7 +40,7 @@ func convertToUTF8(content []byte) []byte {
 	name, _, _ := bytes.Cut(value, []byte("\n"))
 	encoding := findEncoding(string(name))
 	if encoding == nil {
-		return content
+		return convertWithIconv(string(name), content)
 	}
 	converted, _ := encoding.NewDecoder().Bytes(content) // A decoder replaces invalid input by U+FFFD.
 	return converted

@@ -22,11 +22,12 @@ var iconvAliases = map[string]string{
 
 var separatorRemover = strings.NewReplacer("-", "", "_", "")
 
-// findEncoding resolves the value of a commit's encoding header, which Git passes to iconv. It returns nil if name has no decoder.
+// findEncoding resolves the value of a commit's encoding header, which Git passes to iconv. It returns nil if name has no decoder in Go.
 func findEncoding(name string) encoding.Encoding {
 	normalizedName := separatorRemover.Replace(strings.ToLower(name))
 	for _, candidate := range [...]string{name, iconvAliases[normalizedName], normalizedName} {
-		if found, err := htmlindex.Get(candidate); err == nil {
+		// WHATWG maps ISO-2022-KR and others to a decoder that discards the text.
+		if found, err := htmlindex.Get(candidate); err == nil && found != encoding.Replacement {
 			return found
 		}
 		if found, err := ianaindex.IANA.Encoding(candidate); err == nil && found != nil {

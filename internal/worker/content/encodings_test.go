@@ -4,9 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"gitfleet/internal/support/knownbug"
 )
 
 func assertConverted(t assert.TestingT, name, encoded, expected string) {
@@ -27,8 +24,12 @@ func TestConvertToUTF8_acceptsIconvNames(t *testing.T) {
 	}
 }
 
-func TestConvertToUTF8_encodingWithoutDecoder(t *testing.T) {
-	knownbug.ExpectFailure(t, "commits in EUC-TW are not converted", func(t require.TestingT) {
-		assertConverted(t, "EUC-TW", "\xc5\xca", "日")
-	})
+func TestConvertToUTF8_usesIconvForRareEncodings(t *testing.T) {
+	for _, test := range []struct{ name, encoded, expected string }{
+		{"EUC-TW", "\xc5\xca", "日"}, {"ISO-2022-KR", "\x1b$)C\x0eGQ\x0f", "한"}, {"JOHAB", "\xd0\x65", "한"},
+		{"EUC-TW", "\xc5\xca\xc5", "\xc5\xca\xc5"}, {"EUC-TW", "\xff\n", "\xff\n"}, {"EUC-TW//IGNORE", "\xc5\xca", "\xc5\xca"},
+		{"IBM1364", "text", "text"}, {"UTF-32", "text", "text"},
+	} {
+		assertConverted(t, test.name, test.encoded, test.expected)
+	}
 }
