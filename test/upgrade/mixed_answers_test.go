@@ -89,8 +89,14 @@ func TestUpgrade_repositoryWithAnOverlongRefCanBeFetched(t *testing.T) {
 		restartWithCurrentBinary(d)
 
 		fetchArguments := []string{"fetch", d.node.GetRemote(target.Name), "refs/heads/*:refs/remotes/origin/*"}
-		_, err := target.TryGit(fetchArguments...)
-		knownbug.ExpectFailure(t, "an existing ref with a component above 250 bytes breaks git pull", func(t require.TestingT) { require.NoError(t, err) })
+		for _, version := range []string{"0", "2"} {
+			target.RunGit("config", "protocol.version", version)
+			target.RunGit(fetchArguments...)
+			alias := target.RunGit("for-each-ref", "--format=%(refname:lstrip=3)", "refs/remotes/origin/x*")
+			target.RunGit("fetch", d.node.GetRemote(target.Name), "refs/heads/"+alias)
+			require.Equal(t, commit, target.RunGit("rev-parse", "FETCH_HEAD"))
+		}
+		target.RunGit("fetch", d.node.GetRemote(target.Name), overlongRef+":refs/heads/short")
 		d.node.Call(http.MethodDelete, "/v1/repos/"+target.Name+"/"+overlongRef+"?expected_id="+commit, nil, nil)
 		target.RunGit(fetchArguments...)
 	})

@@ -19,7 +19,7 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 	if advertisement.Refs.Omitted && protocolVersion != 2 {
 		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
 			head, _ := refs.Find(protocol.BranchPrefix + advertisement.DefaultBranch)
-			return protocol.WriteUploadPackAdvertisement(output, advertisement.Format, head, refs.Iterate(""))
+			return protocol.WriteUploadPackAdvertisement(output, advertisement.Format, head, refs)
 		})
 	}
 	buffer := getBuffer()

@@ -41,12 +41,18 @@ type advertisementEncoder struct {
 	peelsTags    bool
 	numbersHaves bool
 	omitsFormat  bool
+	// fetchedRefs is nil for a push, whose advertisement has no aliases.
+	fetchedRefs Refs
 }
 
 func (e *advertisementEncoder) appendRef(ref *model.Ref) {
-	e.appendLine(ref.ID, ref.Name, "")
+	name := ref.Name
+	if e.fetchedRefs != nil && isOverlongRefName(name) {
+		name = findAlias(e.fetchedRefs, name)
+	}
+	e.appendLine(ref.ID, name, "")
 	if e.peelsTags && !ref.Peeled.IsZero() {
-		e.appendLine(ref.Peeled, ref.Name, "^{}")
+		e.appendLine(ref.Peeled, name, "^{}")
 	}
 }
 
@@ -94,17 +100,17 @@ func AppendUploadPackAdvertisement(buffer []byte, format object.Format, defaultB
 	if index, found := SearchRefs(list.Refs, BranchPrefix+defaultBranch); found {
 		head = list.Refs[index]
 	}
-	encoder := newUploadPackEncoder(buffer, format, head, len(list.Refs))
+	encoder := newUploadPackEncoder(buffer, format, head, (*SortedRefs)(&list.Refs), len(list.Refs))
 	for index := range list.Refs {
 		encoder.appendRef(&list.Refs[index])
 	}
 	return encoder.finish(nil)
 }
 
-func newUploadPackEncoder(buffer []byte, format object.Format, head model.Ref, lineCount int) advertisementEncoder {
+func newUploadPackEncoder(buffer []byte, format object.Format, head model.Ref, refs Refs, lineCount int) advertisementEncoder {
 	encoder := advertisementEncoder{
 		buffer: appendServiceHeader(buffer, UploadPackService, lineCount),
-		format: format, capabilities: uploadPackCapabilities, headTarget: head.Name, peelsTags: true,
+		format: format, capabilities: uploadPackCapabilities, headTarget: head.Name, peelsTags: true, fetchedRefs: refs,
 	}
 	if head.Name != "" {
 		encoder.appendLine(head.ID, "HEAD", "")

@@ -12,9 +12,9 @@ import (
 const refListChunkBytes = 60 << 10
 
 // WriteUploadPackAdvertisement is AppendUploadPackAdvertisement for a long list. head is the ref that HEAD names, or zero.
-func WriteUploadPackAdvertisement(output io.Writer, format object.Format, head model.Ref, refs iter.Seq[model.Ref]) error {
-	encoder := newUploadPackEncoder(nil, format, head, refListChunkBytes/typicalLineBytes)
-	return encoder.writeAll(output, refs, nil)
+func WriteUploadPackAdvertisement(output io.Writer, format object.Format, head model.Ref, refs Refs) error {
+	encoder := newUploadPackEncoder(nil, format, head, refs, refListChunkBytes/typicalLineBytes)
+	return encoder.writeAll(output, refs.Iterate(""), nil)
 }
 
 // WriteReceivePackAdvertisement is AppendReceivePackAdvertisement for a long list.

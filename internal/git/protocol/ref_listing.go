@@ -16,11 +16,24 @@ type RefListing struct {
 	defaultBranch string
 	// prefixes are sorted, and none is a prefix of another.
 	prefixes []string
+	// overlongNames is sorted. The request names these refs in full, so they get no alias.
+	overlongNames []string
 }
 
-// NewRefListing reorders request.RefPrefixes.
+// NewRefListing modifies request.RefPrefixes.
 func NewRefListing(request *UploadRequest, refs Refs, defaultBranch string) RefListing {
-	return RefListing{request, refs, defaultBranch, removeCoveredPrefixes(request.RefPrefixes)}
+	var overlongNames []string
+	for index, prefix := range request.RefPrefixes {
+		if isOverlongRefName(prefix) {
+			overlongNames = append(overlongNames, prefix)
+		}
+		// An alias starts like its ref. The protocol allows a listing to have further refs.
+		if len(prefix) > maxAliasPrefixBytes {
+			request.RefPrefixes[index], _, _ = strings.Cut(prefix, aliasSeparator)
+		}
+	}
+	slices.Sort(overlongNames)
+	return RefListing{request, refs, defaultBranch, removeCoveredPrefixes(request.RefPrefixes), overlongNames}
 }
 
 // HasMoreRefsThan reports whether the listing exceeds maxCount refs, without HEAD.
@@ -44,12 +57,20 @@ func (l RefListing) AppendTo(buffer []byte, afterRef func(buffer []byte) ([]byte
 	}
 	for _, prefix := range l.prefixes {
 		for ref := range l.refs.Iterate(prefix) {
+			ref.Name = l.getListedName(ref.Name)
 			if buffer, err = afterRef(l.appendRef(buffer, &ref, "")); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return pktline.AppendFlush(buffer), nil
+}
+
+func (l RefListing) getListedName(name string) string {
+	if _, isRequested := slices.BinarySearch(l.overlongNames, name); isRequested || !isOverlongRefName(name) {
+		return name
+	}
+	return findAlias(l.refs, name)
 }
 
 // WriteChunks sends a long listing.

@@ -1,0 +1,43 @@
+package protocol
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+)
+
+func TestFindAlias_returnsAStorableAndUnusedName(t *testing.T) {
+	for length := 248; length <= 258; length++ {
+		for suffix, maxLength := range map[string]int{"": 250, "/y": 255} {
+			name := BranchPrefix + strings.Repeat("x", length%3) + strings.Repeat("日", length/3) + suffix
+			require.Equal(t, length > maxLength, isOverlongRefName(name), name)
+			if length <= maxLength {
+				continue
+			}
+			alias := findAlias(SortedRefs{}, name)
+			require.NoError(t, ValidateNewRefName(alias))
+			require.True(t, utf8.ValidString(alias))
+			require.NotEqual(t, alias, findAlias(SortedRefs{}, name+"z"))
+			require.NotEqual(t, alias, findAlias(SortedRefs{{Name: alias}}, name))
+			require.NotEqual(t, alias, findAlias(SortedRefs{{Name: alias + "/z"}}, name))
+		}
+	}
+}
+
+func TestAdvertisements_haveAliasesOnlyForFetches(t *testing.T) {
+	name := BranchPrefix + strings.Repeat("x", 251)
+	list := &model.RefList{Refs: []model.Ref{{Name: name}}}
+	var fetch, push bytes.Buffer
+	require.NoError(t, WriteUploadPackAdvertisement(&fetch, object.SHA1, model.Ref{}, SortedRefs(list.Refs)))
+	require.Contains(t, fetch.String(), findAlias(SortedRefs{}, name))
+	require.Equal(t, fetch.Bytes(), AppendUploadPackAdvertisement(nil, object.SHA1, "main", list))
+	require.NoError(t, WriteReceivePackAdvertisement(&push, object.SHA1, slices.Values(list.Refs), nil, ReceivePackOptions{}))
+	require.Contains(t, push.String(), name)
+}
