@@ -27,3 +27,26 @@ A rejection would be false for the second, so the outcome stays unknown. `TestPu
 A landing whose branch is rewound between its advertisement and its POST can still get an unknown outcome: if its token has landed that commit
 before, or has updated the branch before its record began. The second case needs the source commit in the ref events, which was not built.
 `TestPush_newLandingSucceedsIfItsBranchIsRewoundMeanwhile` is an expected failure.
+
+## Trusting an unused advertisement
+
+A trial counted each push that finds an unused advertisement as new. Both expected failures passed. But an applied push was then reported as `fetch first`
+(`TestPush_randomCommandsAreDecidedOnceAcrossFailovers`), and a landing was applied twice (`TestPush_copyWithMarkerIsNeverAppliedAgain`), so it was dropped.
+In each table the node receives the same bytes from one token, through a proxy that need not add a header.
+
+| The node receives | Race | Copy |
+| --- | --- | --- |
+| `GET` | The loser begins | A dry run |
+| `GET`, and a `POST` that creates `lock` | The winner | The only push, whose response the proxy loses |
+| The same `POST` | The loser. Success would make two winners | The proxy resends. A rejection would be false |
+
+`TestPush_loserAndCopyAreIdenticalWithOneToken` asserts that the requests are equal.
+
+| The node receives | Repetition | Copy |
+| --- | --- | --- |
+| `GET`, and a `POST` that lands a commit | A client lands it | The same, but the proxy loses the response |
+| `GET` | A second client begins | A dry run |
+| A rewind of the branch by another token | | |
+| The same `POST` | The second client. A rejection would have no cause | The proxy resends. Success would land it twice |
+
+A landing of another commit can be decided, but only with its source in the stored events. That change of their format remains untried.

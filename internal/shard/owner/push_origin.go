@@ -117,7 +117,11 @@ func (o *pushOrigin) readRecord(record *pusherRecord, request *shardapi.PushRequ
 	if isRepeated && !request.HasMarker {
 		o.advertisedSeq = max(o.advertisedSeq, previous.advertisedSeq)
 	}
-	o.landedAfterSeq, o.landedUntilSeq = o.advertisedSeq, record.completeSeq
+	o.landedUntilSeq = record.completeSeq
+	// Without a catalog.ForwardedLanding, an original that record lacks can precede the advertisement of another command.
+	if request.IsForwarded && o.isLogged {
+		o.landedAfterSeq = o.advertisedSeq
+	}
 	switch {
 	case o.hasPrevious:
 		o.requiredSeq, o.landedAfterSeq, o.landedUntilSeq = previous.seq, previous.seq, ^uint64(0)

@@ -437,6 +437,31 @@ func TestPush_newLandingSucceedsIfItsBranchIsRewoundMeanwhile(t *testing.T) {
 	})
 }
 
+// The proxy adds no forwarding header, so the catalog has no row for the landing. The purge stands for a restart.
+func TestPush_unmarkedCopyOfALandingIsNotAppliedAfterARestartAndARewind(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p, tip := createRewoundRepository(n, "a/b")
+	request := p.newLanding(tip)
+	request.IsForwarded = false
+	require.NotContains(t, p.sendPush(request), protocol.PossibleCopyReason)
+	n.resends.pushers.records.Purge()
+	p.beginCommand(false)
+	p.withNewToken().requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: request.Updates[0].New, New: tip})
+	p.requireCopy(request)
+}
+
+// A rejection of the second push would be false if it were the copy of the first.
+func TestPush_loserAndCopyAreIdenticalWithOneToken(t *testing.T) {
+	t.Parallel()
+	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
+	winner := p.beginCommand(false, newTagUpdates("", 1, tip)...)
+	loser := p.beginCommand(false, winner.Updates...)
+	require.Equal(t, winner, loser)
+	require.Empty(t, p.sendPush(winner))
+	p.requireCopy(winner)
+}
+
 func TestPush_copyOfARepeatedLandingSucceeds(t *testing.T) {
 	t.Parallel()
 	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
