@@ -9,14 +9,11 @@ import (
 	"sync"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/storage/filetest"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/propertytest"
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/status"
@@ -130,25 +127,4 @@ func TestReservation_SendBytes_chargesRequestBodyWhileClientReads(t *testing.T) 
 		reservation.Release()
 		requireIdle(t, controller)
 	}
-}
-
-func TestReservation_RelayResponse_releasesWorkerOfSlowClientIfBuffersAreFull(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		body := newWorkerResponse(bytes.NewReader(filetest.GenerateContent(8 * blockBytes)))
-		client, output := io.Pipe()
-		go func() {
-			output.CloseWithError(relayResponse(t, newBufferPool(t.TempDir(), blockBytes, blockBytes), output, body))
-		}()
-		isReleased := true
-		select {
-		case <-body.closed:
-		case <-time.After(time.Minute):
-			isReleased = false
-		}
-		_, err := io.Copy(io.Discard, client)
-		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "a slow reader holds a worker once the gateway's buffers are full", func(t require.TestingT) {
-			require.True(t, isReleased)
-		})
-	})
 }

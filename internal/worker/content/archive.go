@@ -33,6 +33,7 @@ func (r *request) sendArchive() error {
 	if err != nil {
 		return err
 	}
+	r.pinRevisions(map[string]odb.Location{"ref": source})
 	if !r.account.IsLimited() {
 		return r.writeArchive(r, source, root)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"gitfleet/internal/git/diff"
+	"gitfleet/internal/git/odb"
 	"gitfleet/internal/support/quota"
 )
 
@@ -31,6 +32,7 @@ func (r *request) sendPatch() error {
 	if err := cmp.Or(err, r.account.Charge(streamBytes)); err != nil {
 		return err
 	}
+	r.pinRevisions(map[string]odb.Location{"base": c.base, "head": c.head})
 	if !r.account.IsLimited() {
 		return c.writePatch(r)
 	}

@@ -12,7 +12,7 @@ import (
 const streamBytes = 128 << 10
 
 func (r *request) sendRawFile() error {
-	_, id, err := r.resolveTypedPath(r.query.Get("ref"), object.TypeBlob)
+	source, id, err := r.resolveTypedPath(r.query.Get("ref"), object.TypeBlob)
 	if err != nil {
 		return err
 	}
@@ -23,6 +23,7 @@ func (r *request) sendRawFile() error {
 	if err := r.account.Charge(streamBytes); err != nil {
 		return err
 	}
+	r.pinRevisions(map[string]odb.Location{"ref": source})
 	r.writer.Header().Set("Content-Length", strconv.FormatInt(r.store.GetEntry(location).Size, 10))
 	return r.copyBlob(r, location, nil)
 }

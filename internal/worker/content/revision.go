@@ -1,6 +1,8 @@
 package content
 
 import (
+	"net/url"
+
 	"gitfleet/api"
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
@@ -8,6 +10,7 @@ import (
 	"gitfleet/internal/git/revision"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func (r *request) newResolver() revision.Resolver {
@@ -60,6 +63,15 @@ func (r *request) resolveTreeish(name string) (odb.Location, error) {
 		err = status.Errorf(status.Invalid, "revision %.100q names a blob: expected a commit or a tree", name)
 	}
 	return location, err
+}
+
+// pinRevisions precedes the output. revisions maps the name of each query parameter to the object that it resolved to.
+func (r *request) pinRevisions(revisions map[string]odb.Location) {
+	query := url.Values{}
+	for name, location := range revisions {
+		query.Set(name, r.store.GetID(location).String())
+	}
+	r.writer.Header().Set(actorapi.PinnedQueryHeader, query.Encode())
 }
 
 // getRootNode returns the node at the empty path of a commit, tree or blob.

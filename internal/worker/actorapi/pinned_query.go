@@ -1,0 +1,5 @@
+package actorapi
+
+// PinnedQueryHeader is a header of a content response. Its value is a query string that replaces
+// the revisions of the request with object ids, so that a repetition yields the same bytes.
+const PinnedQueryHeader = "Gitfleet-Pinned-Query"
