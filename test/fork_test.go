@@ -9,14 +9,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/support/failpoint"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/test/testcluster"
 )
@@ -176,6 +174,7 @@ func TestFork_flattenedChainSurvivesDeletedAncestorsAndCrash(t *testing.T) {
 
 func TestFork_ofDeepChainDoesNotWaitForTheCopyOfALargePack(t *testing.T) {
 	t.Parallel()
+	const levelBytes = 10_000
 	holdPath := filepath.Join(t.TempDir(), string(failpoint.Replicating))
 	node := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(node *testcluster.Node) {
 		node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+filepath.Dir(holdPath))
@@ -186,29 +185,26 @@ func TestFork_ofDeepChainDoesNotWaitForTheCopyOfALargePack(t *testing.T) {
 		source.RunGit("push", node.GetRemote(name), "main")
 		name = node.ForkRepository(name, fmt.Sprint("chain/", level)).Name
 	}
-	head := source.CommitFile("large", testcluster.GenerateBytes(1, 16<<20))
+	head := source.CommitFile("large", testcluster.GenerateBytes(1, 32<<20))
 	source.RunGit("push", node.GetRemote(name), "main")
 	node.ForkRepository(name, "chain/parent")
 
 	require.NoError(t, os.WriteFile(holdPath, nil, 0o600))
-	result := make(chan error, 1)
-	go func() {
-		result <- node.TryCall(http.MethodPost, "/v1/repos/chain/parent/forks", api.ForkRequest{Name: "chain/fork"}, nil)
-	}()
-	isAnswered := func() bool { return len(result) > 0 }
-	testcluster.WaitUntil(t, func() error {
-		if isAnswered() {
-			return nil
-		}
-		_, err := os.Stat(holdPath + failpoint.ReachedSuffix)
-		return err
-	})
-	knownbug.ExpectFailure(t, "a fork waits for the flattening of its parent", func(t require.TestingT) {
-		require.Eventually(t, isAnswered, time.Second, 10*time.Millisecond)
-	})
+	node.ForkRepository("chain/parent", "chain/fork")
+	require.NoFileExists(t, holdPath+failpoint.ReachedSuffix)
 	require.NoError(t, os.Remove(holdPath))
-	require.NoError(t, <-result)
-	requireCompleteClone(t, node.GetRemote("chain/fork"), head)
+
+	name = "chain/fork"
+	var parent api.Repository
+	for level := range actorapi.MaxAncestors + 1 {
+		head = source.CommitFile("level", testcluster.GenerateBytes(uint64(2+level), levelBytes))
+		source.RunGit("push", node.GetRemote(name), "main")
+		fork := node.ForkRepository(name, fmt.Sprint("chain/later-", level))
+		node.Call(http.MethodGet, "/v1/repos/"+name, nil, &parent)
+		name = fork.Name
+	}
+	require.InDelta(t, (actorapi.MaxAncestors+1)*levelBytes, parent.SizeBytes, 2*levelBytes, "the last parent copies only the layers after the large one")
+	requireCompleteClone(t, node.GetRemote(name), head)
 }
 
 func TestFork_deletionAndExpiryFreeDisk(t *testing.T) {

@@ -148,16 +148,23 @@ func sumLaterRefBytes(ancestors []*layer.Layer) (size int64) {
 	return size
 }
 
+// IsSealed reports whether ancestor is so large that a flattening avoids its copy.
+func IsSealed(ancestor *layer.Layer) bool { return measureLayer(ancestor) >= sealedBytes }
+
+func measureLayer(ancestor *layer.Layer) int64 {
+	size := ancestor.GetDecodedRefBytes() + ancestor.OmittedRefBytes
+	for _, stored := range ancestor.Packs {
+		size += stored.GetSize()
+	}
+	return size
+}
+
 // CountKeptAncestors returns how many of the oldest layers flattening leaves shared.
 // The first one, usually a baseline with many forks, is never copied.
 func CountKeptAncestors(ancestors []*layer.Layer) int {
 	keptCount, copiedBytes := len(ancestors), int64(0)
 	for ; keptCount > 1; keptCount-- {
-		older := ancestors[keptCount-1]
-		size := older.GetDecodedRefBytes() + older.OmittedRefBytes
-		for _, stored := range older.Packs {
-			size += stored.GetSize()
-		}
+		size := measureLayer(ancestors[keptCount-1])
 		isShortEnough := keptCount <= maxKeptAncestors && sumLaterRefBytes(ancestors[:keptCount]) <= maxInheritedRefBytes/2
 		if isShortEnough && (size >= sealedBytes || size > mergeFactor*max(copiedBytes, minFlattenBytes)) {
 			break

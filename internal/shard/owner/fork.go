@@ -68,11 +68,11 @@ func (l leader) addPin(ctx context.Context, call *pinCall) (*pinResponse, error)
 }
 
 func (l leader) commitPins(ctx context.Context, pins *catalog.AddPins) ([]pinResponse, error) {
-	var ancestorCount int
+	var state model.RepoState
 	var extents []model.Extent
 	err := l.replica.ViewCatalog(func(c *catalog.Catalog) error {
 		if parent := c.GetRepository(pins.Parent); parent != nil {
-			ancestorCount, extents = len(parent.State.Lineage.Ancestors), c.ListVisibleExtents(pins.Parent, maxPrefetchExtentCount)
+			state, extents = parent.GetActorState(), c.ListVisibleExtents(pins.Parent, maxPrefetchExtentCount)
 			return catalog.CheckLineage(parent)
 		}
 		return nil
@@ -80,13 +80,7 @@ func (l leader) commitPins(ctx context.Context, pins *catalog.AddPins) ([]pinRes
 	if err != nil {
 		return nil, err
 	}
-	if ancestorCount > actorapi.MaxAncestors {
-		// If flattening fails, the fork is still correct and has a longer lineage.
-		select {
-		case <-l.startCompaction(pins.Parent, minorCompaction):
-		case <-ctx.Done():
-		}
-	}
+	l.flattenBeforeFork(ctx, &state)
 	outcome, err := l.propose(&catalog.Command{Pin: pins})
 	if err != nil {
 		return nil, err

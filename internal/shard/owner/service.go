@@ -79,6 +79,7 @@ type Service struct {
 	resends          resendCaches
 	requests         requestCounter
 	lineageChecks    *lineageChecks
+	keptLineages     *keptLineageCache
 
 	compactionSlots *scheduler.Queue
 	maintenanceRate *rate.Limiter
@@ -94,6 +95,7 @@ func NewService(config Config) *Service {
 		recentPushes:    newRecentPushCache(),
 		resends:         newResendCaches(),
 		lineageChecks:   newLineageChecks(),
+		keptLineages:    newKeptLineageCache(),
 		compactionSlots: scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),
 		maintenanceRate: rate.NewLimiter(maintenanceRowsPerSecond, catalog.MaxExpiriesPerCommand),
 		rowBytes: scheduler.NewQueue(scheduler.Config{

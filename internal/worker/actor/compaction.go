@@ -119,9 +119,9 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 // planCompaction chooses the range of the store's packs to merge. input is nil if there is nothing to do.
 func planCompaction(committed *version, request *actorapi.StageRequest) (input *compaction, first, end int) {
 	inherited := committed.inherited
-	ancestorCount := len(inherited.layers)
-	if (ancestorCount > actorapi.MaxAncestors || housekeeping.HasExcessRefs(inherited.layers)) && !request.IsMajor && request.MinOrdinal == nil {
-		input = &compaction{AncestorCount: ancestorCount, KeptAncestorCount: housekeeping.CountKeptAncestors(inherited.layers), KeyDigest: computeKeyDigest(inherited.packs)}
+	keptCount, isFlatteningDue := planFlattening(inherited.layers)
+	if isFlatteningDue && !request.IsMajor && request.MinOrdinal == nil {
+		input = &compaction{AncestorCount: len(inherited.layers), KeptAncestorCount: keptCount, KeyDigest: computeKeyDigest(inherited.packs)}
 		return input, inherited.countPacks(input.KeptAncestorCount), len(inherited.packs)
 	}
 	skippedCount := 0

@@ -16,7 +16,7 @@ import (
 // MaxCachedRefs is the largest ref set that PrepareResponse carries to the node.
 const MaxCachedRefs = 512
 
-// MaxAncestors is the longest lineage that Compact does not flatten.
+// MaxAncestors is the longest lineage without a large layer that Compact does not flatten.
 const MaxAncestors = 16
 
 // Empty is a response without content.

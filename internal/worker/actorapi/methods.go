@@ -17,7 +17,7 @@ var (
 	Ingest = transport.NewMethod[StageRequest, StageResponse](63)
 	// GetNextOrdinal returns the MinOrdinal of the compactions that run beside a collection of the same state.
 	GetNextOrdinal = transport.NewMethod[StageRequest, OrdinalResponse](151).WithTimeout(transport.WorkTimeout)
-	// Compact collects garbage, flattens a lineage longer than MaxAncestors, or else merges own packs.
+	// Compact collects garbage, flattens the lineage if that is due, or else merges own packs.
 	Compact = transport.NewMethod[StageRequest, StageResponse](64)
 	// ResolveForkPoint computes the first effect of a restricted fork.
 	ResolveForkPoint = transport.NewMethod[ForkPointRequest, ForkPointResponse](65).WithTimeout(transport.WorkTimeout)

@@ -1,0 +1,41 @@
+package owner
+
+import (
+	"context"
+	"fmt"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
+)
+
+const maxKeptLineages = 256
+
+// keptLineageCache has the lists of over actorapi.MaxAncestors layers that need no flattening, so that a burst of forks calls no worker.
+type keptLineageCache = lru.Cache[string, struct{}]
+
+func newKeptLineageCache() *keptLineageCache {
+	cache, _ := lru.New[string, struct{}](maxKeptLineages) // Fails only for a size below 1.
+	return cache
+}
+
+// flattenBeforeFork waits for the flattening of parent, if one is due. If that fails, the fork is still correct and has a longer lineage.
+func (l leader) flattenBeforeFork(ctx context.Context, parent *model.RepoState) {
+	if len(parent.Lineage.Ancestors) <= actorapi.MaxAncestors {
+		return
+	}
+	key := fmt.Sprint(parent.Lineage.Ancestors)
+	if _, isKept := l.service.keptLineages.Get(key); isKept {
+		return
+	}
+	flattening, err := callActor(ctx, l, parent.ID, actorapi.CheckFlattening, &actorapi.ListRefsRequest{Repo: *parent})
+	if err == nil && !flattening.IsDue {
+		l.service.keptLineages.Add(key, struct{}{})
+		return
+	}
+	select {
+	case <-l.startCompaction(parent.ID, minorCompaction):
+	case <-ctx.Done():
+	}
+}
