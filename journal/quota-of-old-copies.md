@@ -7,4 +7,4 @@
 - **Cost:** If a merge has added pushes to those packs, some of their bytes can be exempt too. Each write to a fork without credit whose lineage lacks its parent makes one more call to its worker.
 - **Remaining:** No record separates the old copies if 5c1499f has since collected or flattened the fork, or merged its parent into it. Neither does any identify the refs that were copied.
 - **Tests:** `TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota`, and `TestUpgrade_knownIssueUnidentifiedCopiesCountAgainstTheQuota` for the remainder.
-- **Regression:** An independent model-run review found that a fork of an unwritten fork looked flattened, since its lineage lacks its parent too. The gateway spooled 30 MiB with 1 MiB of quota left, before the owner refused the push. A fork point proves that the first effect had cluster version 3, so such a fork now gets neither the credit nor the extra call (`TestRepository_GetMaxUncreditedBytes_isZeroForAForkOfAnUnwrittenFork`). Without one, the record does not separate the two cases, which that test has as an expected failure.
+- **Regression:** An independent model-run review found that a fork of an unwritten fork looked flattened, since its lineage lacks its parent too. The gateway spooled 30 MiB with 1 MiB of quota left, before the owner refused the push. A fork point proves that the first effect had cluster version 3, so such a fork now gets neither the credit nor the extra call (`TestRepository_GetMaxUncreditedBytes_isZeroForAForkOfAnUnwrittenFork`). A first effect without a fork point sets key `S` instead (`TestOwner_allowsNoUncreditedBytesToAForkWithoutAForkPoint`). If an earlier release wrote that effect, the record does not separate the two cases, which the first test has as an expected failure.

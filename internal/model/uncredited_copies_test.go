@@ -18,7 +18,7 @@ func TestRepository_GetMaxUncreditedBytes_isZeroForAForkOfAnUnwrittenFork(t *tes
 	require.Zero(t, fork.GetMaxUncreditedBytes())
 
 	fork.State.ForkPoint = nil
-	knownbug.ExpectFailure(t, "a fork without a fork point can spool a pack beyond its quota", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "a fork that an earlier release wrote without a fork point can spool a pack beyond its quota", func(t require.TestingT) {
 		require.Zero(t, fork.GetMaxUncreditedBytes())
 	})
 }
