@@ -45,7 +45,7 @@ geometric rule, until at most 12 remain. The first ancestor is never copied.
 | --- | --- |
 | Flatten in the background after a push, from 8 ancestors | Rejected by reasoning. If a baseline has exactly 8, each of its 10,000 forks copies them, although none is ever forked. |
 | **Flatten when the repository is forked** | Chosen. While building a chain 1,000 deep, fork p50 was 8.1 ms and p99 46 ms, against a p50 of 8.6 ms without flattening. |
-| Refer to an ancestor's large packs instead of copying them | Not built: it needs a second path, because a restricted layer has hidden objects. So a large push beyond the 12th layer is copied, and that one fork waits for it. |
+| Refer to an ancestor's large packs instead of copying them | Not built: it needs a second path, because a restricted layer has hidden objects. A large layer [stays in the lineage](fork-waits-for-flattening.md) instead. |
 
 A restricted fork sees what its root reaches. Flattening can move the root out of the remaining
 ancestors, so the lineage remembers the replaced layers (`Lineage.Flattened`) for that one traversal.

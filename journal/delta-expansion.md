@@ -26,5 +26,6 @@ A fourth found that a cut was priced at the object's uncompressed size. A log fi
 From a depth of 2,000, at each 50th delta, a merge now deflates such an object to measure it. Cost: up to 64 MiB of extra compression in a merge. The test is `TestMerge_cutsAChainIfTheCompressedObjectFitsItsLimits`.
 The first version cut from a depth of 50. An independent model-run review found that those cuts filled a quota of 1 MB after 384 kB of pushes.
 
-Open: a chain still grows if the compressed object exceeds half of the spare quota. A forced cut would exceed the quota or fail the compaction, which blocks pushes.
+Open: a chain still grows if the compressed object exceeds half of the spare quota. A forced cut at a depth of 4,095 was tried: the merge then failed with `quota exceeded`, and pushes wait for compactions.
+Exempting that cut from the merge's limit would take the repository above its quota, which refuses pushes too.
 The test is `TestMerge_knownIssueKeepsALongChainWithoutSpareQuota`.

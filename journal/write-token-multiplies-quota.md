@@ -1,0 +1,12 @@
+# A write token multiplies its quota by forking
+
+- **Found by** a model-run review of the documented limits.
+- **Symptom:** With the `write` token of a repository whose `max_bytes` was 100 MB, 200 forks got 20 GB of quota together, and 200 names.
+- **Cause:** Each fork gets the quota of its source, and nothing counts the forks. The released manual promises both.
+- **Attempt:** If the source had its own `max_bytes`, the token's fork number n got 1/(2n(n+1)) of it, with n taken from the list of derived tokens.
+  That sums to half of the source, so forks of forks are bounded too. The test's assertion held, and the 200 forks got 49.8 MB together.
+  But a harness that forks a baseline with the baseline's token sends the same requests. Only 21 of its 200 agents could push 100 kB, instead of all. The attempt also limited no names, and was dropped.
+- **Rejected by reasoning:** A limit on the number of forks must allow 10,000 a minute, and the token of each fork can fork again. A quota that all these forks share
+  refuses the same harness, and puts one shard on the path of all their pushes.
+- **Open.** Only the token's access tells a harness from an agent, and a `push` token cannot fork.
+- **Test:** `TestRepositoryToken_storesNoMoreThanItsQuota`, an expected failure.
