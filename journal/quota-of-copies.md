@@ -13,6 +13,9 @@ offset refs now stays. The test is `TestHost_Compact_keepsTheCreditOfRefsThatClu
 That let every fork with own refs keep the credit of removed copies, up to the size of those refs. A record whose credit starts at cluster version 4 now says that it includes no refs.
 The test is `TestQuotaGivesNoCreditForRemovedCopiesToAForkWithManyRefs`.
 
+The tags that an earlier release kept have no stored credit. Before it refuses a push to a fork with a tag list and no such credit, the owner now exempts the tags that equal those of
+the restricted ancestors. That costs a refused push one more call to its worker. The test is `TestUpgrade_inheritedTagsDoNotCountAgainstTheQuota`.
+
 ## Open
 
 Two cases need a figure that an earlier release did not store.
@@ -20,4 +23,4 @@ Two cases need a figure that an earlier release did not store.
 | Case | Why it cannot be computed | Test |
 |---|---|---|
 | The credit that 5c1499f gave outlasts the copies | It is one sum for objects and refs | `TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs` |
-| The tags that 5c1499f kept have no credit | They are stored like pushed tags, and the first version and its event are pruned | `TestUpgrade_inheritedTagsDoNotCountAgainstTheQuota` |
+| The tags that 5c1499f kept have no credit if none is annotated, or once the fork has copied its ancestors | Only a tag list proves `keep_tags`. In another fork, the comparison would confirm the guessed name of a hidden tag. Copied ancestors leave nothing to compare with | `TestUpgrade_inheritedTagsDoNotCountAgainstTheQuota` |

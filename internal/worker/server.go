@@ -93,6 +93,7 @@ func registerActorMethods(mux *transport.Mux, host *actor.Host, runCall callRunn
 	registerMethod(mux, runCall, actorapi.Compact, useExtraThread(threads, host.Compact))
 	registerMethod(mux, runCall, actorapi.GetNextOrdinal, host.GetNextOrdinal)
 	registerMethod(mux, runCall, actorapi.CheckFlattening, host.CheckFlattening)
+	registerMethod(mux, runCall, actorapi.MeasureKeptTags, host.MeasureKeptTags)
 	registerMethod(mux, runCall, actorapi.MeasureCopiedPacks, host.MeasureCopiedPacks)
 	registerMethod(mux, runCall, actorapi.ResolveForkPoint, host.ResolveForkPoint)
 	registerMethod(mux, runCall, actorapi.ExportLayer, host.ExportLayer)

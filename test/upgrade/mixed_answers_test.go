@@ -113,12 +113,27 @@ func TestUpgrade_inheritedTagsDoNotCountAgainstTheQuota(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(parent.Directory, ".git", "packed-refs"), packedRefs, 0o600))
 	parent.RunGit("push", "--quiet", "--tags", d.node.GetRemote(parent.Name), "main")
-	d.node.Call(http.MethodPost, "/v1/repos/team/tagged/forks", map[string]any{"name": "team/fork", "ref": "main", "keep_tags": true, "max_bytes": 50_000}, nil)
+	const maxBytes = 50_000
+	forkWithTags := func(name string) {
+		d.node.Call(http.MethodPost, "/v1/repos/team/tagged/forks", map[string]any{"name": name, "ref": "main", "keep_tags": true, "max_bytes": maxBytes}, nil)
+	}
+	forkWithTags("team/fork")
+	parent.RunGit("tag", "--message=release", "v1")
+	parent.RunGit("push", d.node.GetRemote(parent.Name), "v1")
+	forkWithTags("team/annotated")
 	restartWithCurrentBinary(d)
 
 	parent.CommitFile("b", nil)
 	_, err := parent.TryGit("push", d.node.GetRemote("team/fork"), "main")
-	knownbug.ExpectFailure(t, "tags that a fork kept under 5c1499f count against the quota", func(t require.TestingT) { require.NoError(t, err) })
+	knownbug.ExpectFailure(t, "tags that a fork kept under 5c1499f count against the quota if none is annotated", func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorContains(t, err, "quota exceeded")
+
+	remote := d.node.GetRemote("team/annotated")
+	parent.RunGit("push", remote, "main")
+	_, err = parent.TryGit("push", "--quiet", remote, "refs/tags/*:refs/tags/own/*")
+	require.ErrorContains(t, err, "quota exceeded")
+	parent.CommitFile("large", testcluster.GenerateBytes(1, maxBytes))
+	_, err = parent.TryGit("push", remote, "main")
 	require.ErrorContains(t, err, "quota exceeded")
 }
 

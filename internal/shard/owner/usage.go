@@ -60,5 +60,15 @@ func (l leader) checkQuota(repository *model.Repository, batch []*queuedWrite, p
 	}
 	withRefs := *repository
 	withRefs.SizeBytes += refBytes
+	quotaErr := shardapi.CheckQuota(&withRefs, l.service.config.MaxRepositoryBytes, addedBytes)
+	if quotaErr == nil || refBytes == 0 || repository.State.Lineage.TagList == nil || repository.CopiedRefBytes != 0 {
+		return quotaErr
+	}
+	// Before cluster version 4, a keep_tags fork recorded no credit for its tags.
+	kept, err := callActor(l.ctx, l, repository.State.ID, actorapi.MeasureKeptTags, &actorapi.ListRefsRequest{Repo: repository.GetActorState()})
+	if err != nil {
+		return err
+	}
+	withRefs.SizeBytes -= min(kept.RefBytes, nextRefBytes)
 	return shardapi.CheckQuota(&withRefs, l.service.config.MaxRepositoryBytes, addedBytes)
 }

@@ -146,11 +146,13 @@ func (i *inheritance) countPacks(layerCount int) (packCount int) {
 	return packCount
 }
 
+// quotaBytesPerRef covers the id and the rest of a database row, without the name.
+const quotaBytesPerRef = 64
+
 // measureAddedRefs returns the bytes by which refs exceed the inherited ones, or 0.
 func (i *inheritance) measureAddedRefs(refs layer.Refs) int64 {
-	const bytesPerRef = 64 // The id and the rest of a database row, without the name.
 	all, inherited := refs.GetTotals(), i.refs.GetTotals()
-	return int64(max(0, all.RefNameBytes-inherited.RefNameBytes+bytesPerRef*(all.RefCount-inherited.RefCount)))
+	return int64(max(0, all.RefNameBytes-inherited.RefNameBytes+quotaBytesPerRef*(all.RefCount-inherited.RefCount)))
 }
 
 // loadMissing returns the value of each key. It loads concurrently those for which getCached returns nil.
