@@ -20,9 +20,11 @@ The actor keeps a Bloom filter of those commits, so most landings read only the 
 |---|---|
 | Search the whole history | Built. In a fork of 300,000 imported commits, every landing exceeded the shared worker and was repeated in an exclusive one. With a fixed author date each took 2 s. A batch of forks would queue for those few workers |
 | Refuse when the search ends early | It would refuse every landing on a history of over 10,000 commits |
-| Compare more than four copies with one author header and message | With fixed dates and one message, each landing would need a trial merge for every earlier one, and refusing instead would stop such a client at its fifth |
+| Compare more than four copies with one author header and message | Built. With fixed dates and one message, each landing needs a trial merge for every earlier one: 460 ms instead of 1.3 ms after 1,000 landings, during which the repository takes no other write. Refusing instead would stop such a client at its fifth |
 
 Cost: an actor's first landing walks up to 10,000 commits beyond the last replayed one, and reads those from a day before its author time on. The filter takes at most 1.5 MB. A deliberate cherry-pick needs another message.
 Each fork pays that once. With 60,000 replayed commits in the last day, an independent model-run test measured 19 s for the slowest of 100 concurrent first landings on 4 cores, against 0.21 s before. With 10,000 commits and 38 forks it was 0.44 s against 0.04 s. A bound on the walk would let reverted changes land again.
 
-Tests: `TestLanding/reapplied`, `/attributes` and `/reordered`, and `TestHost_Prepare_refusesAReappliedCommitFarBehindTheTip`. `TestHost_Prepare_keepsARevertOfAnOldLanding` has the expected failures.
+In a third copy, 5c1499f named the two earlier copies instead of the original. A commit with two unknown origins is therefore compared with all copies on the branch, not only its ancestors (`TestHost_Prepare_refusesAThirdCopyOfARevertedCopy`). An original that landed as a fast-forward has no header and is not in the filter, so that case remains.
+
+Tests: `TestLanding/reapplied`, `/attributes` and `/reordered`, and `TestHost_Prepare_refusesAReappliedCommitFarBehindTheTip`. `TestHost_Prepare_keepsARevertOfAnOldLanding` and `TestHost_Prepare_boundsTheWorkOfTheFirstLandingInAFork` have the expected failures.

@@ -77,6 +77,16 @@ each of three planted bugs: accepting a push that depends on a hidden object, a 
 hidden object, and flattening without the kept tags. A table that ignores the root failed the test of change tables.
 
 What remains observable is time: refusing a hidden id takes longer than refusing an unknown one.
+A prototype ran the whole search for every id that `Checker.Find` refuses. With 2,500 commits, one run each:
+
+| Refusal of | Now | Prototype |
+| --- | --: | --: |
+| An unknown id | 0.5 µs | 2.3 ms |
+| A hidden commit | 14 µs | 2.2 ms |
+| A hidden blob | 2.1 ms | 2.1 ms |
+
+It satisfied the test, but was dropped. Abbreviated ids, haves and the links of a push reveal the same by other paths. Nearly every fetch has an
+unknown have, so equal times would need the walk of the [last resort](#the-last-resort) for ordinary fetches.
 
 ## The batch
 

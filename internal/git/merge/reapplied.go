@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"math"
+	"slices"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
@@ -65,10 +66,42 @@ func (w *Workspace) CheckFastForward(filter *CopyFilter, tip, source odb.Locatio
 // from base downwards. `git pull --rebase` makes such a commit if the change was reverted. It is not
 // skipped, because a deliberate `git cherry-pick` makes the same one. See journal/reapplied-commit.md.
 func (w *Workspace) checkReappliedCommits(filter *CopyFilter, commits []odb.Location, tip, base odb.Location) error {
+	return w.compareWithCopies(filter, commits, tip, base, func(commit, parent, landed odb.Location) error {
+		if isDescendant, err := w.newWalker().HasAncestor(commit, landed); !isDescendant || err != nil {
+			return err
+		}
+		return w.checkDifferentChanges(commit, parent, landed, parent)
+	})
+}
+
+// checkRepeatedCopies refuses a copy of a copy whose change has landed and was undone, although history has none
+// of its origins. In a third copy, release 5c1499f named the two earlier copies instead of the original.
+func (w *Workspace) checkRepeatedCopies(history *History, filter *CopyFilter, commits []odb.Location, tip odb.Location) error {
+	var copies []odb.Location
+	for _, commit := range commits {
+		identity, err := w.readIdentity(commit)
+		if err != nil {
+			return err
+		}
+		if len(identity.origins) == maxOriginCount && !slices.ContainsFunc(identity.origins, history.contains) {
+			copies = append(copies, commit)
+		}
+	}
+	return w.compareWithCopies(filter, copies, tip, tip, func(commit, parent, landed odb.Location) error {
+		return w.checkDifferentChanges(commit, parent, landed, tip)
+	})
+}
+
+// compareWithCopies calls check with each of commits that changes its only parent, and the newest copies that have its key.
+func (w *Workspace) compareWithCopies(filter *CopyFilter, commits []odb.Location, tip, base odb.Location, check func(commit, parent, landed odb.Location) error) error {
 	copyCounts := map[uint64]int{}
 	return w.visitMatchingCopies(filter, commits, tip, base, func(landed odb.Location, identity commitIdentity, matches []odb.Location) (bool, error) {
 		for _, commit := range matches {
-			if err := w.checkDifferentChanges(commit, landed); err != nil {
+			parents, err := w.newWalker().AppendParents(nil, commit)
+			if err == nil && len(parents) == 1 && w.getTreeID(parents[0]) != w.getTreeID(commit) {
+				err = check(commit, parents[0], landed)
+			}
+			if err != nil {
 				return false, err
 			}
 		}
@@ -145,28 +178,19 @@ func isRefusal(err error) bool {
 	return found
 }
 
-// checkDifferentChanges refuses commit if it descends from landed and changes something, and
-// replaying it in place of landed gives the tree of landed.
-func (w *Workspace) checkDifferentChanges(commit, landed odb.Location) error {
-	walker := w.newWalker()
-	parents, err := walker.AppendParents(nil, commit)
-	if err != nil || len(parents) != 1 || w.getTreeID(parents[0]) == w.getTreeID(commit) {
-		return err
-	}
-	landedParents, err := walker.AppendParents(nil, landed)
+// checkDifferentChanges refuses commit if replaying it in place of landed gives the tree of landed, and later has lost that change.
+func (w *Workspace) checkDifferentChanges(commit, parent, landed, later odb.Location) error {
+	landedParents, err := w.newWalker().AppendParents(nil, landed)
 	if err != nil || len(landedParents) != 1 {
-		return err
-	}
-	if isDescendant, err := walker.HasAncestor(commit, landed); !isDescendant || err != nil {
 		return err
 	}
 	trial := NewWorkspace(w.ctx, w.store)
 	defer trial.Release()
-	tree, err := trial.MergeTrees(w.getTreeID(parents[0]), w.getTreeID(landedParents[0]), w.getTreeID(commit))
+	tree, err := trial.MergeTrees(w.getTreeID(parent), w.getTreeID(landedParents[0]), w.getTreeID(commit))
 	isSameChange := tree == w.getTreeID(landed)
 	if isRefusal(err) {
 		// Git may merge what this package does not, such as a file with a merge attribute.
-		change, commitErr := w.hashChangedLines(parents[0], commit)
+		change, commitErr := w.hashChangedLines(parent, commit)
 		landedChange, landedErr := w.hashChangedLines(landedParents[0], landed)
 		isSameChange, err = change != 0 && change == landedChange, cmp.Or(commitErr, landedErr)
 	}
@@ -176,8 +200,8 @@ func (w *Workspace) checkDifferentChanges(commit, landed odb.Location) error {
 	if err != nil || !isSameChange {
 		return err
 	}
-	// If the parent still has the change of landed, commit makes it a second time.
-	if isRetained, err := w.retainsChange(landedParents[0], landed, parents[0]); isRetained || err != nil {
+	// If later still has the change of landed, commit makes it a second time.
+	if isRetained, err := w.retainsChange(landedParents[0], landed, later); isRetained || err != nil {
 		return err
 	}
 	return newRefusal("commit %.12s reapplies %.12s, which has landed and was undone; drop it, or change its message to land it again",

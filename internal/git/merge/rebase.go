@@ -37,6 +37,9 @@ func (w *Workspace) Rebase(history *History, filter *CopyFilter, tip, source odb
 	if err := w.checkReappliedCommits(filter, commits, tip, parent); err != nil {
 		return object.ID{}, err
 	}
+	if err := w.checkRepeatedCopies(history, filter, commits, tip); err != nil {
+		return object.ID{}, err
+	}
 	newTip := createdCommit{id: w.store.GetID(tip), tree: w.getTreeID(tip)}
 	for _, commit := range slices.Backward(commits) {
 		newTip, err = w.pickCommit(history, newTip, commit, parent, now)

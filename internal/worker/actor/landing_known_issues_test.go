@@ -1,8 +1,10 @@
 package actor
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,23 +12,30 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // revertedLanding describes what lies between the revert of a landing and its reapplication.
 type revertedLanding struct {
 	laterCommitCount, laterCopyCount int
-	isThirdCopy                      bool
+	// isFastForward lands the original instead of a copy.
+	isThirdCopy, isFastForward bool
 }
 
 func TestHost_Prepare_refusesAReappliedCommitFarBehindTheTip(t *testing.T) {
 	require.False(t, landRevertedChange(t, revertedLanding{laterCommitCount: 64, laterCopyCount: 3}))
 }
 
+func TestHost_Prepare_refusesAThirdCopyOfARevertedCopy(t *testing.T) {
+	require.False(t, landRevertedChange(t, revertedLanding{isThirdCopy: true}))
+}
+
 func TestHost_Prepare_keepsARevertOfAnOldLanding(t *testing.T) {
 	for issue, test := range map[string]revertedLanding{
 		"a reapplied commit lands again after four copies with its author header and message": {laterCopyCount: 4},
 		"a reapplied commit lands again after 10,000 commits that were not replayed":          {laterCommitCount: 10_000},
-		"a third copy made by 5c1499f is not recognized":                                      {isThirdCopy: true},
+		"a third copy made by 5c1499f is not recognized on the branch of its original":        {isThirdCopy: true, isFastForward: true},
 	} {
 		hasLanded := landRevertedChange(t, test)
 		knownbug.ExpectFailure(t, issue, func(t require.TestingT) { require.False(t, hasLanded) })
@@ -41,7 +50,9 @@ func landRevertedChange(t *testing.T, test revertedLanding) bool {
 	}
 	base, baseData := newCommitOfFiles(object.ID{}, "a")
 	r.pushAccepted(newMutation(baseData, model.RefUpdate{Name: mainBranch, New: base}))
-	landCommit(newCommitOfFiles(base, "a", "b"))
+	if !test.isFastForward {
+		landCommit(newCommitOfFiles(base, "a", "b"))
+	}
 	tip := landCommit(newCommitOfFiles(base, "a", "reverted"))
 	var later gittest.PackBuilder
 	landed, revertedTree := tip, addTreeOfFiles(&later, "a", "b")
@@ -67,4 +78,34 @@ func landRevertedChange(t *testing.T, test revertedLanding) bool {
 	}
 	landCommit(source, data)
 	return collectRefs(r.openView())[mainBranch] != tip
+}
+
+func TestHost_Prepare_boundsTheWorkOfTheFirstLandingInAFork(t *testing.T) {
+	measureLanding := func(copyCount int) (cost time.Duration) {
+		parent := newTestNode(t).createRepository()
+		var builder gittest.PackBuilder
+		tree := addTreeOfFiles(&builder, "a")
+		tip := builder.AddCommitOfTree(tree)
+		for range copyCount {
+			tip = builder.AddObject(object.TypeCommit, fmt.Appendf(nil,
+				"tree %s\nparent %s\nauthor %s\ncommitter %[3]s\nlanded-from %[2]s\nlanded-tree %[1]s\n\nCopy\n", tree, tip, "Test <test@example.com> 1700000000 +0000"))
+		}
+		parent.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: mainBranch, New: tip}))
+		fork := parent.fork()
+		source, data := newCommitOfFiles(tip, "a", "b")
+		request := &actorapi.PrepareRequest{
+			Repo: fork.state, Mutations: []actorapi.Mutation{newLanding(model.StrategyRebase, source, data)}, ClusterVersion: fork.node.clusterVersion,
+		}
+		fork.openView() // Loading the layers is not part of the landing.
+		require.NoError(t, fork.node.host.RunCall(t.Context(), func(ctx context.Context) error {
+			_, err := fork.node.host.Prepare(ctx, request)
+			cost = quota.FromContext(ctx).EstimateMaxCost()
+			return err
+		}))
+		return cost
+	}
+	shortHistoryCost, longHistoryCost := measureLanding(100), measureLanding(4000)
+	knownbug.ExpectFailure(t, "the first landing in a fork reads every replayed commit of the last day", func(t require.TestingT) {
+		require.Less(t, longHistoryCost, 2*shortHistoryCost)
+	})
 }
