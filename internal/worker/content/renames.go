@@ -20,6 +20,9 @@ const (
 	pairBytes      = 32
 )
 
+// uniqueNamePercent is the similarity from which Git pairs the only two files with one base name, even if another is more similar.
+const uniqueNamePercent = 75
+
 // rename is the deletion or addition with which another one forms a rename.
 type rename struct {
 	diff.Change
@@ -47,7 +50,8 @@ func (c *comparison) findRename(change diff.Change) (rename, error) {
 	return c.renames[change.Path], nil
 }
 
-// detectRenames pairs files in the order of Git: equal ones, similar ones with one base name, and then other similar ones.
+// detectRenames pairs files in the order of Git: equal ones, similar ones with a unique base name, and then other similar ones.
+// If those exceed a limit, a last step still compares the files with equal base names.
 func (c *comparison) detectRenames() error {
 	deleted, added, err := c.listRenameCandidates()
 	if err != nil {
@@ -58,7 +62,9 @@ func (c *comparison) detectRenames() error {
 		name                   string
 		isRegular, isSubmodule bool
 	}
-	for _, step := range [...]struct{ needsEqualID, needsEqualName bool }{{true, false}, {false, true}, {false, false}} {
+	for _, step := range [...]struct{ needsEqualID, needsEqualName, needsUniqueName bool }{
+		{needsEqualID: true}, {needsEqualName: true, needsUniqueName: true}, {}, {needsEqualName: true},
+	} {
 		groups := map[groupKey]*[2][]*renameCandidate{}
 		var pairedGroups []*[2][]*renameCandidate
 		for side, candidates := range [...][]*renameCandidate{deleted, added} {
@@ -80,9 +86,14 @@ func (c *comparison) detectRenames() error {
 				}
 			}
 		}
+		minPercent := diff.RenamePercent
+		if step.needsUniqueName {
+			minPercent = uniqueNamePercent
+			pairedGroups = slices.DeleteFunc(pairedGroups, func(group *[2][]*renameCandidate) bool { return len(group[0])*len(group[1]) > 1 })
+		}
 		if step.needsEqualID {
 			c.pairEqualFiles(pairedGroups)
-		} else if err := c.pairSimilarFiles(pairedGroups); err != nil {
+		} else if err := c.pairSimilarFiles(pairedGroups, minPercent); err != nil {
 			return err
 		}
 	}
@@ -144,7 +155,7 @@ func (c *comparison) pairEqualFiles(groups []*[2][]*renameCandidate) {
 }
 
 // pairSimilarFiles pairs the most similar deleted and added files of each group.
-func (c *comparison) pairSimilarFiles(groups []*[2][]*renameCandidate) error {
+func (c *comparison) pairSimilarFiles(groups []*[2][]*renameCandidate, minPercent int) error {
 	var candidates []*renameCandidate
 	var pairCount, totalBytes int64
 	for _, group := range groups {
@@ -174,7 +185,7 @@ func (c *comparison) pairSimilarFiles(groups []*[2][]*renameCandidate) error {
 				if 100*min(source.size, target.size) < diff.RenamePercent*max(source.size, target.size) {
 					continue
 				}
-				if similarity := source.signature.MeasureSimilarity(target.signature); similarity >= diff.RenamePercent {
+				if similarity := source.signature.MeasureSimilarity(target.signature); similarity >= minPercent {
 					pairs = append(pairs, scoredPair{source, target, similarity})
 				}
 			}

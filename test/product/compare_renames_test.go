@@ -1,0 +1,37 @@
+package product
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+)
+
+func TestComparePairsBaseNamesLikeGit(t *testing.T) {
+	f := startFixture(t)
+	for name, test := range map[string]struct {
+		editedLines []int
+		paths       []string
+	}{
+		"team/dissimilar": {[]int{0, 1, 2, 3, 4}, []string{"a/lines"}},
+		"team/ambiguous":  {[]int{0, 1}, []string{"a/lines", "b/lines"}},
+		"team/unique":     {[]int{0, 1}, []string{"a/lines"}},
+	} {
+		base := f.createWithLines(name)
+		w := f.cloneRepository(name)
+		w.RunGit("rm", "lines")
+		w.CommitFile("renamed", []byte(formatNumberedLines()+"x\n"))
+		for _, path := range test.paths {
+			w.CommitFile(path, []byte(formatNumberedLines(test.editedLines...)))
+		}
+		w.RunGit("push")
+		var targets []string
+		for _, file := range decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+name+"/compare?head=main&base="+base, nil)).Files {
+			if file.RenamedFrom != "" {
+				targets = append(targets, file.Path)
+			}
+		}
+		require.Equal(t, []string{w.RunGit("diff", "--name-only", "--diff-filter=R", base, "HEAD")}, targets, name)
+	}
+}
