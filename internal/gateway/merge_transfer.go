@@ -72,6 +72,13 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 	for count := 0; count < maxSpooledAttempts && err == nil && cmp.Or(result.Rejections...) == protocol.UnreducedPackReason; count++ {
 		result, err = s.pushSpooledObjects(c, *request, source, record.State.Format, common)
 	}
+	// A copy is validated again, which fails for an object that the parent has admitted.
+	if mayShare && err == nil && strings.Contains(result.UnpackError, protocol.AdmitObjectsOption) {
+		request.Landing.HidesReplacedCommits = false
+		if shared, err := s.pushSharingParent(c, source, *request); shared != nil || err != nil {
+			return shared, err
+		}
+	}
 	return result, err
 }
 
