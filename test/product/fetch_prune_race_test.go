@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -51,11 +50,13 @@ func TestFetchSurvivesPruneOfAcknowledgedCommits(t *testing.T) {
 		_, err := cli.tryProgram("", "git", append([]string{"-C", clone.Directory}, arguments...)...)
 		require.True(t, isPruned.Load())
 		clone.RunGit(arguments...)
+		for _, option := range []string{"--no-tags", "--depth=1"} { // These clones get no acknowledgment.
+			laterClone := testcluster.CloneWorkTree(t, local.Directory)
+			laterClone.RunGit(append(arguments, option)...)
+			require.Equal(t, unrelated.RunGit("rev-parse", "main"), laterClone.RunGit("rev-parse", "FETCH_HEAD"), option)
+		}
 		return err
 	}
 	require.NoError(t, fetchDuringPrune("2"))
-	err = fetchDuringPrune("0")
-	knownbug.ExpectFailure(t, "a protocol v0 fetch fails if a prune removes every acknowledged commit", func(t require.TestingT) {
-		require.NoError(t, err)
-	})
+	require.NoError(t, fetchDuringPrune("0"))
 }

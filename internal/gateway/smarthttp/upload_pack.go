@@ -21,7 +21,9 @@ func (e *exchange) serveFetch(ctx context.Context) error {
 	var unsent *actorapi.FetchResponse
 	body, err := e.readFetchRequest(ctx)
 	if err == nil {
-		unsent, err = e.answerFetch(ctx, shardapi.FetchCall{Target: e.target, ProtocolV2: e.request.getProtocolVersion() == 2, Body: body, DefersLongList: true})
+		unsent, err = e.answerFetch(ctx, shardapi.FetchCall{
+			Target: e.target, ProtocolV2: e.request.getProtocolVersion() == 2, Body: body, DefersLongList: true, IsFromGit: usesLibcurl(e.request.UserAgent),
+		})
 	}
 	if unsent != nil && unsent.IsListDeferred {
 		err = e.sendDeferredList(ctx, body)

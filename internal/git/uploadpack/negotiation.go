@@ -1,6 +1,7 @@
 package uploadpack
 
 import (
+	"bytes"
 	"slices"
 
 	"gitfleet/internal/git/object"
@@ -50,6 +51,19 @@ func (e *exchange) negotiateV0() (sendsPack bool, err error) {
 		e.appendIDLine("ACK ", e.common[0], "\n")
 	}
 	return sendsPack, nil
+}
+
+// ReplaceFinalNAK returns prefix, the response to the v0 request body, with an ACK of the zero id instead of a NAK that may
+// follow an earlier round's ACK. That happens if a collection removes the acknowledged commits. Git rejects such a NAK,
+// and ignores the id of a final ACK.
+func ReplaceFinalNAK(prefix, body []byte, format object.Format) []byte {
+	var e exchange
+	before, after, hasNAK := bytes.Cut(prefix, pktline.AppendLine(nil, "NAK"))
+	if !hasNAK || e.request.Parse(body, format, false) != nil || !e.request.Done || !e.request.MultiAck || len(e.request.Haves) == 0 {
+		return prefix
+	}
+	e.appendIDLine("ACK ", object.ID{}, "\n")
+	return slices.Concat(before, e.response.Prefix, after)
 }
 
 // negotiateV2 writes the sections of a v2 response up to the first byte of the pack.

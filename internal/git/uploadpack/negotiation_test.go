@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
 )
 
@@ -68,6 +70,24 @@ func TestServe_messages(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, string(encodeMessage(testCase.expected)), string(response.Prefix), testCase.request)
 		require.Equal(t, testCase.hasPack, response.Plan != nil, testCase.request)
+	}
+}
+
+func TestReplaceFinalNAK_changesOnlyTheLastRoundWithHaves(t *testing.T) {
+	t.Parallel()
+	s, encodeMessage := newLinearServer(t)
+	zeroAcknowledgment := "ACK " + strings.Repeat("0", 40)
+	for request, expected := range map[string]string{
+		"want C3 multi_ack_detailed|0000|have UNKNOWN|done":          zeroAcknowledgment,
+		"want C3 multi_ack_detailed|deepen 1|0000|have UNKNOWN|done": "shallow C3|0000|" + zeroAcknowledgment,
+		"want C3 multi_ack_detailed|0000|have UNKNOWN|0000":          "NAK",
+		"want C3 multi_ack_detailed|0000|done":                       "NAK",
+		"want C3|0000|have UNKNOWN|done":                             "NAK",
+		"want C3 multi_ack_detailed no-done|0000|have C2|0000":       "ACK C2 common|ACK C2 ready|NAK|ACK C2",
+	} {
+		response, err := s.serve(encodeMessage(request), false)
+		require.NoError(t, err)
+		require.Equal(t, string(encodeMessage(expected)), string(uploadpack.ReplaceFinalNAK(response.Prefix, encodeMessage(request), object.SHA1)), request)
 	}
 }
 

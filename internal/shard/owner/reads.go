@@ -149,6 +149,9 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 	if err == nil && len(response.ClonedTips) > 0 {
 		l.recordClonedTips(ctx, repository, response.ClonedTips)
 	}
+	if err == nil && call.IsFromGit && !call.ProtocolV2 && !request.Repo.Collected.IsZero() {
+		response.Prefix = uploadpack.ReplaceFinalNAK(response.Prefix, call.Body, request.Repo.Format)
+	}
 	return response, err
 }
 

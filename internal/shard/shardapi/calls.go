@@ -98,6 +98,8 @@ type FetchCall struct {
 	Target     Target
 	ProtocolV2 bool
 	Body       []byte
+	// IsFromGit is set if the client is git itself, and no other implementation.
+	IsFromGit bool `msg:"g,omitempty"`
 	// DefersLongList, OmitsPack and ResumedVersion are those of actorapi.FetchRequest.
 	DefersLongList bool                   `msg:"dl,omitempty"`
 	OmitsPack      bool                   `msg:",omitempty"`
