@@ -65,7 +65,7 @@ func (s *Server) pushRef(c *call, record *model.Repository, name string, input a
 	if strings.HasPrefix(name, protocol.BranchPrefix) {
 		ref = api.Ref{ID: cmp.Or(ref.Peeled, ref.ID)}
 	}
-	ref.Name = name
+	ref.Name, ref.NameBase64 = name, api.EncodeUnlessUTF8(name)
 	update.New, err = parseOptionalID(&record.State, "target", ref.ID)
 	if err == nil {
 		request.IdempotencyRecord, err = encodeIdempotencyRecord(ref)
