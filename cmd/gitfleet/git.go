@@ -20,6 +20,9 @@ func (s *session) newGitCommand(directory string, environment []string, argument
 	})
 	command := exec.CommandContext(s.ctx, "git", arguments...)
 	command.Env = slices.Concat(inherited, environment, []string{"GIT_NO_REPLACE_OBJECTS=1", "GIT_REF_PARANOIA=1"})
+	if s.cloneDirectory != "" && directory == s.cloneDirectory {
+		command.Env = append(command.Env, "GIT_DIR=.") // With safe.bareRepository=explicit, git does not discover it.
+	}
 	command.Dir, command.Stderr = directory, s.diagnostics
 	return command
 }

@@ -75,6 +75,7 @@ func (s *session) importURL(source string, options importOptions) (*api.Reposito
 	if err := clone.Run(); err != nil {
 		return nil, fmt.Errorf("git clone: %w", err)
 	}
+	s.cloneDirectory = directory
 	return s.importDirectory(directory, options)
 }
 

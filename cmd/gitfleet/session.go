@@ -29,6 +29,8 @@ type session struct {
 	input         io.Reader
 	// output receives the result and diagnostics receives progress, so --json output stays parsable.
 	output, diagnostics io.Writer
+	// cloneDirectory is the temporary bare clone of an import, or empty.
+	cloneDirectory string
 }
 
 // newClientCommand returns a subcommand that calls the REST API. usage is its name followed by
