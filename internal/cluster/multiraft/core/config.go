@@ -34,6 +34,8 @@ const (
 	stallTimeoutTicks = 15
 	// lossTimeoutTicks of silence or bad health make a leader demote a voter.
 	lossTimeoutTicks = 20
+	// networkFaultTicks of failed dials, which cover two attempts, make a node give up its leaderships.
+	networkFaultTicks = 42
 	// idleTicks without a new entry make a node checkpoint every group.
 	idleTicks = 200
 	// checkpointTicks is the period of a group's checkpoints if the log grows too slowly to require them.

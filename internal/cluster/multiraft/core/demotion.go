@@ -34,16 +34,27 @@ func (r *Replica) demoteLostVoter() {
 // querySilentVoters asks the other voters whether they hear a voter that this node does not. If this node cannot
 // dial one that does, the fault is in its own network, and a demotion would make the group depend on it.
 func (r *Replica) querySilentVoters() {
-	for _, silent := range r.leadership.followers {
-		if !silent.isVoter || r.node.now-min(silent.lastHeardTick, silent.peer.lastHeardTick) < peerTimeoutTicks || r.node.config.Environment.GetClusterVersion() < model.ClusterVersion4 {
+	n := r.node
+	for _, silent := range r.dispatched.Voters {
+		if r.hearsVoter(silent) || n.config.Environment.GetClusterVersion() < model.ClusterVersion4 {
 			continue
 		}
-		for _, other := range r.leadership.followers {
-			if other.isVoter && other != silent {
-				r.node.addMessage(other.peer.id, messageLivenessQuery, r.shard, uint64(silent.peer.id))
+		for _, other := range r.dispatched.Voters {
+			if other != n.config.Self && other != silent {
+				n.addMessage(other, messageLivenessQuery, r.shard, uint64(silent))
 			}
 		}
 	}
+}
+
+// hearsVoter reports whether voter is live and, if this replica leads, supports it.
+func (r *Replica) hearsVoter(voter model.NodeID) bool {
+	if r.leadership != nil {
+		if f := r.findFollower(voter); f != nil && r.node.now-f.lastHeardTick >= peerTimeoutTicks {
+			return false
+		}
+	}
+	return r.node.isLive(voter)
 }
 
 // canDemote reports whether f is lost and a quorum without it is in better condition. A voter that

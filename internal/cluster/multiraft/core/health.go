@@ -1,5 +1,7 @@
 package core
 
+import "gitfleet/internal/model"
+
 // The flags of messageHeartbeat.
 const (
 	heartbeatUnhealthy = 1 << iota
@@ -37,7 +39,31 @@ func (n *Node) isHealthy() bool { return !n.isDeclaredUnhealthy && !n.isLogStall
 
 func (n *Node) isTransferringLeaderships() bool { return n.leadershipTransferTick != 0 }
 
-func (n *Node) canLead() bool { return n.isHealthy() && !n.isTransferringLeaderships() }
+func (n *Node) canLead() bool {
+	return n.isHealthy() && !n.isTransferringLeaderships() && !n.hasNetworkFault()
+}
+
+// handleLivenessReport records that reporter hears silent, unless this node can dial reporter.
+func (n *Node) handleLivenessReport(reporter model.NodeID, silent *peer) {
+	if n.config.Environment.CanDial(reporter) {
+		n.lastDialFailureTick = 0
+		return
+	}
+	silent.lastLivenessReportTick, silent.livenessReporter = n.now, reporter
+	if n.isLive(silent.id) {
+		return
+	}
+	if n.now-n.lastDialFailureTick >= lossTimeoutTicks {
+		n.firstDialFailureTick = n.now
+	}
+	n.lastDialFailureTick = n.now
+}
+
+// hasNetworkFault reports whether this node has lost a running peer and cannot dial those that hear it.
+// Its established connections may still give it quorums, but other nodes cannot forward requests to it.
+func (n *Node) hasNetworkFault() bool {
+	return n.now-n.lastDialFailureTick < lossTimeoutTicks && n.lastDialFailureTick-n.firstDialFailureTick >= networkFaultTicks
+}
 
 // isLost reports whether p has been silent or unhealthy for lossTimeoutTicks.
 func (n *Node) isLost(p *peer) bool {

@@ -23,10 +23,12 @@ func (n *Node) sendHeartbeats() {
 		if l := r.leadership; l != nil {
 			l.caughtUpIndex, l.heartbeatCommit = l.heartbeatCommit, r.log.commit
 			r.sendClaims()
-			r.querySilentVoters()
 		} else if r.leader != 0 {
 			n.addMessage(r.leader, messageSupport, r.shard, r.log.term, r.snapshot.minimumIndex)
 			n.getPeer(r.leader).isShared = true
+		}
+		if r.leadership != nil || n.hasNetworkFault() { // The reports keep leaderships from returning during the fault.
+			r.querySilentVoters()
 		}
 	}
 	flags := model.ShardID(n.getHeartbeatFlags())

@@ -80,8 +80,8 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 			n.addMessage(from.id, messageLivenessReport, shard, uint64(p.id))
 		}
 	case messageLivenessReport:
-		if p := n.peersByID[model.NodeID(d.readInteger())]; p != nil && !n.config.Environment.CanDial(from.id) {
-			p.lastLivenessReportTick, p.livenessReporter = n.now, from.id
+		if p := n.peersByID[model.NodeID(d.readInteger())]; p != nil {
+			n.handleLivenessReport(from.id, p)
 		}
 	default:
 		d.setMalformed()

@@ -45,6 +45,8 @@ type Node struct {
 	// leadershipTransferTick is the tick of StartLeadershipTransfer, or 0.
 	leadershipTransferTick uint64
 	isDeclaredUnhealthy    bool
+	// firstDialFailureTick and lastDialFailureTick bound the latest series of failures; see handleLivenessReport.
+	firstDialFailureTick, lastDialFailureTick uint64
 }
 
 // NewNode returns a node without replicas. The driver must call OpenReplica for every shard of
