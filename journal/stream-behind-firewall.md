@@ -13,7 +13,12 @@ If a firewall drops only the connections that one node dials to one other, neith
 keepalive probes end an idle one after 7 s, and a check of `TCP_INFO` one with unacknowledged output after 9 s. `TCP_USER_TIMEOUT` would also close a
 connection whose receiver is only slow. Behind nftables, an archive had no answer after 45 s, and now arrives through a relay after 10 s.
 That costs each such connection a system call a second, and a probe every 2 s while it is idle.
-`TestDoHTTP_endsIfAFirewallBlocksOnlyTheDialsOfOnePair` now drops packets. It had paused a proxy, whose kernel still acknowledges them; behind such a proxy the 5 minutes remain.
+`TestDoHTTP_endsIfAFirewallBlocksOnlyTheDialsOfOnePair` now drops packets. It had paused a proxy, whose kernel still acknowledges them.
+
+For such a proxy, the caller also asks for the byte counts of the connection's other end with each ping. It closes the connection after 8 polls at which bytes were in transit,
+their receiver had nothing unread, and none had arrived. A shorter stall timeout would also end slow handlers, and a test dial would miss the stall of a single connection.
+That costs a second call each second for a stream that is older than a second. A peer of an earlier release refuses the call, and keeps the 5 minutes.
+Tests: `TestDoHTTP_endsIfAProxyStopsForwardingOnlyTheDialsOfOnePair`, `TestDoHTTP_keepsTheStreamsOfSlowHandlersAndReaders`.
 
 The database belonged to a repository that the log after the snapshot releases. The scan can run before those entries are applied, so it
 logs `replacing a damaged repository database` although nothing is damaged.

@@ -7,7 +7,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -39,6 +41,8 @@ type streamService struct {
 	server   *http.Server
 	client   *http.Transport
 	listener *socket.ChannelListener
+	// accepted maps the streamID of each connection of server to its *socket.SecureConn.
+	accepted sync.Map
 }
 
 func newStreamService(n *Network) *streamService {
@@ -54,7 +58,7 @@ func newStreamService(n *Network) *streamService {
 		},
 	}
 	s.server = &http.Server{
-		Handler: http.HandlerFunc(n.serveStream), IdleTimeout: 2 * idleStreamTimeout,
+		Handler: http.HandlerFunc(n.serveStream), IdleTimeout: 2 * idleStreamTimeout, ConnState: s.trackConnection,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
@@ -165,6 +169,8 @@ type streamWatch struct {
 	// host selects the pool of idle connections. It changes with the link and with the credentials.
 	host    string
 	release func()
+	// stream is nil until the request has a connection to another node.
+	stream atomic.Pointer[socket.SecureConn]
 }
 
 func (n *Network) watchPeer(parent context.Context, node model.NodeID) (*streamWatch, error) {
@@ -187,7 +193,10 @@ func (n *Network) watchPeer(parent context.Context, node model.NodeID) (*streamW
 		stop := context.AfterFunc(conn.lifetime, func() { fail(context.Cause(conn.lifetime)) })
 		lifetime := n.getStreamLifetime()
 		stopAbort := context.AfterFunc(lifetime, func() { fail(context.Cause(lifetime)) })
-		faultPoll := time.AfterFunc(faultPollInterval, func() { fail(conn.waitForPeerFault(ctx)) })
+		watch.ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+			watch.stream.Store(info.Conn.(*socket.SecureConn))
+		}})
+		faultPoll := time.AfterFunc(faultPollInterval, func() { fail(n.streams.waitForPeerFault(ctx, conn, watch)) })
 		conn.addStreams(1)
 		watch.release = sync.OnceFunc(func() {
 			conn.addStreams(-1)
@@ -201,12 +210,16 @@ func (n *Network) watchPeer(parent context.Context, node model.NodeID) (*streamW
 }
 
 // waitForPeerFault returns the peer's refusal once that node is faulty, or the cause of ctx. A faulty
-// node closes its streams, but the firewall that caused the fault may drop those packets too.
-func (c *Conn) waitForPeerFault(ctx context.Context) error {
+// node closes its streams, but the firewall that caused the fault may drop those packets too. It also ends a stalled connection.
+func (s *streamService) waitForPeerFault(ctx context.Context, frames *Conn, watch *streamWatch) error {
+	var detector stallDetector
 	for {
-		_, err := pingMethod.Call(ctx, c, &msgp.Raw{})
+		_, err := pingMethod.Call(ctx, frames, &msgp.Raw{})
 		if refusal, ok := errors.AsType[*status.Error](err); ok && refusal.IsNodeFault {
 			return refusal
+		}
+		if stream := watch.stream.Load(); stream != nil {
+			s.closeIfStalled(ctx, frames, stream, &detector)
 		}
 		if !wait.Sleep(ctx, faultPollInterval) {
 			return context.Cause(ctx)

@@ -100,6 +100,7 @@ func NewNetwork(config Config) (*Network, error) {
 	n.streamLifetime, n.abortStreams = context.WithCancelCause(context.Background())
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	n.streams = newStreamService(n)
+	getStreamCountsMethod.Handle(n.mux, n.streams.handleGetStreamCounts)
 	checkTargetMethod.Handle(n.mux, n.handleCheckTarget)
 	pingMethod.HandleInline(n.mux, func(*msgp.Raw) *msgp.Raw { return nil })
 	return n, nil

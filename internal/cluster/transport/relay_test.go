@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,6 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -228,10 +228,43 @@ func TestDoHTTP_failsIfAFirewallHidesTheAbortByAFaultyNode(t *testing.T) {
 
 func TestDoHTTP_endsIfAProxyStopsForwardingOnlyTheDialsOfOnePair(t *testing.T) {
 	t.Parallel()
-	result := startTriangle(t).startStreamBehindFirewall(t)
-	knownbug.ExpectFailure(t, "a stream through a stalled proxy waits for 5 minutes", func(t require.TestingT) {
-		require.Eventually(t, func() bool { return len(result) > 0 }, 5*time.Second, 10*time.Millisecond)
-	})
+	nodes := startTriangle(t)
+	result := nodes.startStreamBehindFirewall(t)
+	require.Eventually(t, func() bool { return len(result) > 0 }, time.Minute, 10*time.Millisecond)
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(<-result))
+	nodes.requireStream(t)
+}
+
+func TestDoHTTP_keepsTheStreamsOfSlowHandlersAndReaders(t *testing.T) {
+	t.Parallel()
+	_, client, server := startPair(t)
+	delay, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+	defer cancel()
+	largeBody := strings.Repeat("x", 32<<20)
+	server.HandleHTTP("POST /{speed}", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.PathValue("speed") == "slow" {
+			<-delay.Done()
+		}
+		body, _ := io.ReadAll(r.Body)
+		w.Header().Set("Connection", "close")
+		_, _ = w.Write(body)
+	}))
+	waitUntilReachable(t, client.Peer(2))
+	var requests sync.WaitGroup
+	for _, path := range []string{"/slow", "/fast"} {
+		for _, body := range []string{largeBody[:8<<10], largeBody} {
+			requests.Go(func() {
+				response, err := postBody(t, client, 2, path, body)
+				require.NoError(t, err)
+				defer response.Body.Close()
+				<-delay.Done()
+				count, err := io.Copy(io.Discard, response.Body)
+				require.NoError(t, err)
+				require.EqualValues(t, len(body), count)
+			})
+		}
+	}
+	requests.Wait()
 }
 
 func TestNetwork_dialsNoRelayForSlowHandshake(t *testing.T) {

@@ -35,7 +35,8 @@ type Conn struct {
 	// readTrap and writeTrap are the numbers of the system calls that transfer bytes.
 	readTrap, writeTrap uintptr
 	// stallLock, if set, is released before each wait for the peer to read.
-	stallLock Releaser
+	stallLock                Releaser
+	sentBytes, receivedBytes atomic.Uint64
 
 	input        *[readBufferBytes]byte
 	unread       []byte
@@ -96,6 +97,7 @@ func (s *Conn) tryRead(descriptor uintptr) (done bool) {
 	count, errno := transferBytes(s.readTrap, descriptor, input[:], 0)
 	if errno == 0 && count > 0 {
 		s.input, s.unread = input, input[:count]
+		s.receivedBytes.Add(uint64(count))
 		s.hasUnansweredInput.Store(s.delaysAcknowledgments)
 		return true
 	}
@@ -182,6 +184,7 @@ func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 			break
 		}
 		s.output = s.output[count:]
+		s.sentBytes.Add(uint64(count))
 	}
 	if s.isLastOutput {
 		_, _, _ = syscall.RawSyscall(unix.SYS_SHUTDOWN, descriptor, unix.SHUT_WR, 0) // The next read fails too if this does.
@@ -238,6 +241,11 @@ func transferBytes(trap, descriptor uintptr, data []byte, flags int) (int, sysca
 
 // Control calls use with the descriptor, unless the connection is closed.
 func (s *Conn) Control(use func(descriptor uintptr)) error { return s.raw.Control(use) }
+
+// GetByteCounts returns the numbers of bytes that were passed to and taken from the kernel. It is safe for concurrent use.
+func (s *Conn) GetByteCounts() (sent, received uint64) {
+	return s.sentBytes.Load(), s.receivedBytes.Load()
+}
 
 // HasUnreadBytes reports whether the kernel holds received bytes.
 func (s *Conn) HasUnreadBytes() bool {

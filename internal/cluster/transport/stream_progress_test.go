@@ -1,0 +1,31 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStallDetector_RecordPoll_failsOnlyIfBytesStayInTransit(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		local, remote streamCounts
+		bytesPerPoll  uint64
+		isStalled     bool
+	}{
+		"slow handler":         {},
+		"slow request reader":  {local: streamCounts{SentBytes: 100}, remote: streamCounts{HasUnreadBytes: true}},
+		"slow response reader": {local: streamCounts{HasUnreadBytes: true}, remote: streamCounts{SentBytes: 100}},
+		"unread before close":  {local: streamCounts{SentBytes: 100, HasUnreadBytes: true}, remote: streamCounts{IsClosed: true}},
+		"slow link":            {remote: streamCounts{SentBytes: 100}, bytesPerPoll: 1},
+		"lost request":         {local: streamCounts{SentBytes: 100}, isStalled: true},
+		"lost response":        {remote: streamCounts{SentBytes: 100}, isStalled: true},
+		"lost close":           {remote: streamCounts{IsClosed: true}, isStalled: true},
+	} {
+		detector, hasFailed := stallDetector{}, false
+		for range 2 * maxStalledPollCount {
+			testCase.local.ReceivedBytes += testCase.bytesPerPoll
+			hasFailed = detector.recordPoll(testCase.local, testCase.remote) || hasFailed
+		}
+		require.Equal(t, testCase.isStalled, hasFailed, name)
+	}
+}
