@@ -18,8 +18,6 @@ Two ways of spreading the record went with it:
 - A starting node asked 16 members for their maps. Those connections made `TestSlowSeedsServeBoundedHandshakes` exceed 20,000 descriptors on a loaded machine.
 - The placement leader fetched the later map of a node that reported to it, even that of a lost history, and then froze on it.
 
-**Open:** After a restart of all nodes, the cached map of a lost history still spreads, because its version is higher. 375f48e does the same, and 5c1499f did not in one run.
-The placement leader then refuses every update, so joins and repairs stop too, as an independent model-run test showed.
-`TestService_discardsTheCachedMapOfALostRecovery` is the expected failure.
+The cached map of a lost history also spread at a restart, which has [its own fix](map-of-lost-recovery.md).
 
 A further attempt has to tell a lost history from one whose holders are down. Only the operator knows that, so a recovery would have to withdraw the record explicitly.

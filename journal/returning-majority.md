@@ -46,6 +46,15 @@ A tie-break by node id would thus accept retired keys. `TestService_ConfirmKeys_
 
 **Tests:** `TestForceRecover_returningMajorityLearnsOfItFromANodeWithoutAReplica` (a known failure), `TestService_ConfirmKeys_failsInAMinorityWithoutTheSystemShard`.
 
+## Half of the nodes cannot both serve and refuse retired keys
+
+Take A, B, C and D, of which A and B are a majority of shard 0. In two runs, C and D restart and reach only each other. In the first, A and B have crashed.
+In the second, A and B are behind a partition, and retired a key while C and D were down. The disks, clocks and messages of C and D are equal in both runs.
+So if they serve a token of that key in the first, they accept a retired key in the second. The leader of a data shard knows no more, because C and D elect it alone.
+
+A rotation could await more than half of the nodes. But A and B must be able to remove two lost nodes and then rotate, which gives the second run again.
+A lease stored on disk would have to delay every rotation by its length, and would only postpone the 503 by as much.
+
 ## Serving before any contact cannot be prevented
 
 Take a cluster of A, B and C, and two runs. In both, A and B stop, return with their disks, and hear nothing from C. In the first run C has crashed.

@@ -11,6 +11,5 @@ Independent model-run tests of commit fffb84b and later ones reported these. Non
 | With injected disk errors, 18 requests got 500 with `mkdir …/tmp: file exists`. `os.MkdirAll` probably reports that when its `stat` fails | In one run |
 | An import whose verification fails may keep its temporary default branch | Only by reading |
 | Two pushes to restored forks got 504 as possible copies | In one run |
-| `remove --accept-data-loss` failed after the survivor of a recovery was lost, on 375f48e but not on 5c1499f | In one set-up |
 
 [The upgrade test's gaps](upgrade-test-coverage.md) are listed separately.

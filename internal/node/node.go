@@ -225,7 +225,7 @@ func (n *node) startReplication() (err error) {
 	n.host, err = multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(n.config.DataDirectory, "log"), Network: n.network, CheckpointBytes: n.config.CheckpointBytes,
 		OpenStateMachine: openStateMachine, GetReplicas: n.directory.GetReplicas, OnLiveness: receiver.RecordLiveness,
-		GetClusterVersion: n.directory.GetClusterVersion,
+		GetClusterVersion: n.directory.GetClusterVersion, IsLeadershipDisabled: n.directory.MayRunBesideFirstRelease,
 	})
 	if err != nil {
 		return err

@@ -37,17 +37,17 @@ func computeClusterVersion(current *plan.Map, reports map[model.NodeID]*report) 
 	return max(stored, supported)
 }
 
-// mayRunBesideFirstRelease reports whether a running member may support only cluster version 1. This node
+// MayRunBesideFirstRelease reports whether a running member may support only cluster version 1. This node
 // is at version 2 by itself, and its report, or an entry that it proposes, would raise the cluster's version and stop that member.
-func (s *Service) mayRunBesideFirstRelease() bool {
-	view := s.getMap()
-	return view.Version > 0 && view.ClusterVersion < model.ClusterVersion2 && !s.hasCheckedReleases.Load()
+func (d *Directory) MayRunBesideFirstRelease() bool {
+	view := d.view.Load()
+	return view.Version > 0 && view.ClusterVersion < model.ClusterVersion2 && !d.hasCheckedReleases.Load()
 }
 
 // checkPeerReleases fails while a member that supports only cluster version 1 answers.
 func (s *Service) checkPeerReleases(ctx context.Context) error {
 	const probeConcurrency = 16
-	if !s.mayRunBesideFirstRelease() {
+	if !s.Directory.MayRunBesideFirstRelease() {
 		return nil
 	}
 	probes, ctx := errgroup.WithContext(ctx)
@@ -66,7 +66,7 @@ func (s *Service) checkPeerReleases(ctx context.Context) error {
 		releaseWarning.Do(func() { slog.Warn("this node stays unready beside an earlier release", "error", err) })
 		return err
 	}
-	s.hasCheckedReleases.Store(true)
+	s.Directory.hasCheckedReleases.Store(true)
 	return nil
 }
 

@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,4 +34,29 @@ func TestComputeClusterVersion_risesOnlyWithEveryMember(t *testing.T) {
 		testCase.change(&m.Nodes[2], reports)
 		require.Equal(t, testCase.expected, computeClusterVersion(m, reports), name)
 	}
+}
+
+// A leader proposes entries of its own cluster version, which stop a member that supports only version 1.
+func TestService_winsNoElectionBeforeItHasCheckedPeerReleases(t *testing.T) {
+	t.Parallel()
+	services, _ := startEmptyNodes(t, plan.ReplicationFactor, false)
+	var nodes []plan.Node
+	for _, s := range services {
+		require.NoError(t, s.Close()) // Raft continues, and checkPeerReleases never succeeds.
+		nodes = append(nodes, plan.NewNode(s.Identity))
+	}
+	for _, s := range services {
+		_, err := s.handlePrepareMap(t.Context(), plan.NewMap("test", nodes, 0))
+		require.NoError(t, err)
+		require.NoError(t, s.activatePreparedMap("test"))
+		require.True(t, s.Directory.MayRunBesideFirstRelease())
+	}
+	leadsAboveVersion1 := func(s *Service) bool {
+		_, _, err := s.getLedGroup(model.SystemShard)
+		return err == nil && s.Directory.GetClusterVersion() > model.ClusterVersion1
+	}
+	hasLeader := func() bool { return slices.ContainsFunc(services, leadsAboveVersion1) }
+	require.Never(t, hasLeader, 3*time.Second, 10*time.Millisecond)
+	require.NoError(t, services[0].checkPeerReleases(t.Context()))
+	require.Eventually(t, hasLeader, time.Minute, 10*time.Millisecond)
 }

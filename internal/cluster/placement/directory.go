@@ -27,6 +27,8 @@ type Directory struct {
 	view          atomic.Pointer[mapView]
 	// needsFullMap is set after an update that was based on another history than view.
 	needsFullMap atomic.Bool
+	// hasCheckedReleases is set once Service.checkPeerReleases has succeeded.
+	hasCheckedReleases atomic.Bool
 	// keys is nil without SetKeyWatcher.
 	keys *keyring.Watcher
 

@@ -17,7 +17,7 @@ func (s *Service) IsReady() bool {
 	if node == nil || node.Removed || s.isStopping.Load() || !s.hasSynced.Load() || s.isCutOff.Load() || s.hasUnwritableDisk(view) {
 		return false
 	}
-	if s.Directory.mayRefuseValidTokens() || s.mayRunBesideFirstRelease() {
+	if s.Directory.mayRefuseValidTokens() || s.Directory.MayRunBesideFirstRelease() {
 		return false
 	}
 	if !s.isReady.Load() && s.haveReplicasRejoined(view) {

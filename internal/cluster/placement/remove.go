@@ -148,6 +148,9 @@ func (s *Service) handleRemoveNode(ctx context.Context, request *nodeRequest) (*
 		return nil, err
 	}
 	isAnswering := s.isAnswering(ctx, model.NewNodeID(request.Name))
+	if request.AcceptsDataLoss && !isAnswering {
+		s.replaceLostMap(ctx, s.getMap().Map, model.NewNodeID(request.Name))
+	}
 	return s.updateNode(request.Name, func(current *plan.Map, node *plan.Node) error {
 		switch count := current.CountReplicas()[node.ID]; {
 		case count == 0 || node.Liveness != plan.Live || node.Removed:

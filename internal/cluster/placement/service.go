@@ -91,7 +91,6 @@ type Service struct {
 	leaderSignal                   wait.Signal
 	hasSynced, isReady, isStopping atomic.Bool
 	hasReachedSeed                 atomic.Bool
-	hasCheckedReleases             atomic.Bool
 	isOutOfSpace, isCutOff         atomic.Bool
 	cancel                         context.CancelFunc
 	tasks                          sync.WaitGroup
@@ -112,6 +111,7 @@ func Start(config Config) *Service {
 	acceptExtentLossMethod.Handle(mux, s.handleAcceptExtentLoss)
 	exemptVoterMethod.Handle(mux, s.handleExemptVoter)
 	recreateReplicaMethod.Handle(mux, s.handleRecreateReplica)
+	exchangeEpochsMethod.Handle(mux, s.handleExchangeEpochs)
 	getCheckpointMethod.Handle(mux, s.handleGetCheckpoint)
 	confirmRemovalMethod.Handle(mux, s.handleConfirmRemoval)
 	reportMethod.Handle(mux, s.handleReport)
@@ -128,6 +128,7 @@ func Start(config Config) *Service {
 	s.tasks.Go(func() { s.runLoop(ctx, s.Receiver.nodeSignal, s.runNodeRound) })
 	s.tasks.Go(func() { s.runLoop(ctx, s.leaderSignal, s.runLeaderRound) })
 	s.tasks.Go(func() { s.runKeyLeaseExtension(ctx) })
+	s.tasks.Go(func() { s.runLostMapChecks(ctx) })
 	return s
 }
 
