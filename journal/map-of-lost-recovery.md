@@ -9,5 +9,7 @@
   To find such a map, and to deliver its replacement, the leader calls members that send no report or report a newer map.
   Unlike the [earlier attempts](epoch-record-admits-stale-disk.md), this changes no rule of Raft.
 - **Rejected:** Replacing every later map. Two dropped disks could then redirect a recovered cluster to their history.
-- **Cost:** One call of the leader every 1.2 s while a member sends no report. While the survivor is only down, a leader that has cached its map still waits for it or for its removal.
+- **Cost:** One call of the leader every 1.2 s while a member sends no report.
+- **Open:** The map stays while one of those holders is absent and not removed, because only the operator knows that it is lost.
+  `TestService_discardsTheCachedMapOfALostRecoveryWhoseHolderIsAbsent` is the expected failure.
 - **Tests:** `TestService_discardsTheCachedMapOfALostRecovery`, `TestService_ForceRemoveNode_removesTheLostSurvivorOfARecovery`, `TestService_CheckHistoryLost_failsWhileANodeMayHaveTheHistory`.

@@ -23,6 +23,11 @@ func cacheRecoveredMap(s *Service, survivor plan.Identity) *plan.Map {
 	return m
 }
 
+// waitForCommittedMap precedes cacheRecoveredMap, because a leader copies any cached map into an empty log.
+func waitForCommittedMap(t *testing.T, s *Service) {
+	require.Eventually(t, func() bool { return s.Receiver.machine.Load().current.Load().Version > 0 }, time.Minute, 10*time.Millisecond)
+}
+
 // startWithSpareNodes returns the placement leader, and two members without a replica of the system shard.
 func startWithSpareNodes(t *testing.T) (leader *Service, spares []*Service) {
 	services, client := startEmptyNodes(t, plan.ReplicationFactor+2, false)
@@ -34,6 +39,7 @@ func startWithSpareNodes(t *testing.T) (leader *Service, spares []*Service) {
 		_, _, err := leader.getLedGroup(model.SystemShard)
 		return err == nil
 	}, time.Minute, 10*time.Millisecond)
+	waitForCommittedMap(t, leader)
 	return leader, slices.DeleteFunc(services, func(s *Service) bool { return slices.Contains(replicas, s.self) })
 }
 
@@ -52,11 +58,13 @@ func TestService_discardsTheCachedMapOfALostRecovery(t *testing.T) {
 func TestService_ForceRemoveNode_removesTheLostSurvivorOfARecovery(t *testing.T) {
 	t.Parallel()
 	services := startSystemShard(t)
+	waitForCommittedMap(t, services[0])
 	for _, s := range services {
 		require.NoError(t, s.Close())
 	}
+	lost := cacheRecoveredMap(services[0], absentSurvivor)
 	for _, s := range services {
-		cacheRecoveredMap(s, absentSurvivor)
+		s.Receiver.applyUpdate(lost.GetChanges(0))
 	}
 	require.Eventually(t, func() bool {
 		return slices.ContainsFunc(services, func(s *Service) bool {

@@ -27,3 +27,14 @@ func TestService_ConfirmKeys_succeedsInHalfOfTheNodesWithoutTheSystemShard(t *te
 	knownbug.ExpectFailure(t, "half of the nodes answer 503 without a placement leader", func(t require.TestingT) { require.NoError(t, err) })
 	require.ErrorContains(t, err, "reaches too few other nodes")
 }
+
+// The survivor is lost, but has been neither removed nor started on an empty disk.
+func TestService_discardsTheCachedMapOfALostRecoveryWhoseHolderIsAbsent(t *testing.T) {
+	t.Parallel()
+	s := startSystemShard(t)[0]
+	waitForCommittedMap(t, s)
+	lost := cacheRecoveredMap(s, absentSurvivor)
+	knownbug.ExpectFailure(t, "the map of a lost recovery stays while its holder is absent", func(t require.TestingT) {
+		require.Eventually(t, func() bool { return lost.PrecedesEpochOf(s.getMap().Version) }, 5*time.Second, 10*time.Millisecond)
+	})
+}

@@ -32,6 +32,8 @@ type leaderState struct {
 	balancedVersion atomic.Uint64
 	// isForced is set from the operator's order to continue this node's log until that has the cached map.
 	isForced atomic.Bool
+	// exemptions maps the model.NodeID of each forced removal to the version of the cached map at that time.
+	exemptions sync.Map
 }
 
 type receivedReport struct {

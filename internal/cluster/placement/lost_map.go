@@ -21,7 +21,7 @@ const lostMapCheckInterval = 4 * wait.IdlePeriod
 func (s *Service) runLostMapChecks(ctx context.Context) {
 	for wait.Sleep(ctx, wait.GetAlignedDelay(lostMapCheckInterval)) {
 		if _, term, err := s.getLedGroup(model.SystemShard); err == nil {
-			s.replaceLostMap(ctx, s.findLatestMap(ctx, term), 0)
+			s.replaceLostMap(ctx, s.findLatestMap(ctx, term))
 		}
 	}
 }
@@ -62,8 +62,7 @@ func (s *Service) handleExchangeEpochs(ctx context.Context, caller *callerInfo) 
 }
 
 // replaceLostMap does nothing unless other has a later epoch than the committed map, and its history is lost.
-// exempted is 0, or a node whose data the operator has given up.
-func (s *Service) replaceLostMap(ctx context.Context, other *plan.Map, exempted model.NodeID) {
+func (s *Service) replaceLostMap(ctx context.Context, other *plan.Map) {
 	committed := s.Receiver.machine.Load().current.Load()
 	if !s.isDroppedBy(committed, other) {
 		return
@@ -72,7 +71,8 @@ func (s *Service) replaceLostMap(ctx context.Context, other *plan.Map, exempted 
 	if err == nil {
 		err = s.checkHistoryLost(ctx, other, term, append(slices.Clone(group.GetStatus().CaughtUp), s.self), func(id model.NodeID) bool {
 			node := committed.GetNode(id)
-			return id == exempted || node != nil && node.Removed
+			version, _ := s.leader.exemptions.Load(id)
+			return version == other.Version || node != nil && node.Removed
 		})
 	}
 	if err == nil {

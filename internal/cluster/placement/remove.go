@@ -149,7 +149,9 @@ func (s *Service) handleRemoveNode(ctx context.Context, request *nodeRequest) (*
 	}
 	isAnswering := s.isAnswering(ctx, model.NewNodeID(request.Name))
 	if request.AcceptsDataLoss && !isAnswering {
-		s.replaceLostMap(ctx, s.getMap().Map, model.NewNodeID(request.Name))
+		cached := s.getMap().Map
+		s.leader.exemptions.Store(model.NewNodeID(request.Name), cached.Version)
+		s.replaceLostMap(ctx, cached)
 	}
 	return s.updateNode(request.Name, func(current *plan.Map, node *plan.Node) error {
 		switch count := current.CountReplicas()[node.ID]; {
