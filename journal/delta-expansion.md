@@ -18,9 +18,10 @@ A third found that the removal of an inherited base offset the growth of an own 
 at three times its `max_bytes`. Removed inherited entries now offset only inherited growth, so that prune fails with 413 and the fork stays writable.
 The test is `TestHost_Compact_givesNoQuotaCreditForRemovedInheritedObjects`.
 
-Open: a flattening that expands inherited deltas by more than the 1 GiB fails, and so do the pushes that wait for it. Without the limit, a small push could again fill a disk.
-A fix has to compute new deltas between the remaining objects, which a merge cannot do; that was not built. `TestHost_Compact_knownIssueCannotFlattenDeltasAboveTheGrowthLimit`
-shows it with a limit of 100 KiB.
+A flattening that expands inherited deltas by more than the 1 GiB fails, and so did every push that waited for it. Without the limit, a small push could again fill a disk.
+The owner now remembers that failure until `max_bytes` changes, and pushes and merges proceed on the long lineage. With 1.2 GB of expansion, the first push took 5.8 s instead of getting 503.
+Cost: each such fork and each new owner repeats the attempt, and the lineage grows with each generation. `TestHost_Prepare_continuesAfterAFlatteningAboveTheGrowthLimit`
+covers the worker's part with a limit of 100 KiB. The owner's part needs the real limit, and was checked only on a running node.
 
 A fourth found that a cut was priced at the object's uncompressed size. A log file of half the spare quota was never cut, and after 4,300 pushes go-git refused the clone.
 From a depth of 2,000, at each 50th delta, a merge now deflates such an object to measure it. Cost: up to 64 MiB of extra compression in a merge. The test is `TestMerge_cutsAChainIfTheCompressedObjectFitsItsLimits`.

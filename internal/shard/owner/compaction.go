@@ -62,8 +62,9 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) (*actora
 			return nil, errCollectionStarting
 		}
 	}
-	return l.rewritePacks(id, kind == majorCompaction, nil, func(repository *model.Repository, request *actorapi.StageRequest) error {
-		request.MinOrdinal = minOrdinal
+	var maxBytes int64
+	response, err := l.rewritePacks(id, kind == majorCompaction, nil, func(repository *model.Repository, request *actorapi.StageRequest) error {
+		request.MinOrdinal, request.KeepsLineage, maxBytes = minOrdinal, l.isFlatteningRefused(repository), repository.MaxBytes
 		if len(repository.State.Lineage.Ancestors) > actorapi.MaxAncestors && request.ClusterVersion >= model.ClusterVersion3 {
 			ctx, cancel := context.WithTimeout(l.ctx, retryInterval) // A fork may be waiting.
 			defer cancel()
@@ -73,6 +74,11 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) (*actora
 		}
 		return nil
 	})
+	if err == nil && response.FlatteningError != "" {
+		l.service.refusedFlattenings.Add(id, maxBytes)
+		return nil, errors.New(response.FlatteningError)
+	}
+	return response, err
 }
 
 // rewritePacks runs actorapi.Compact on the repository's current version, with the request that configure

@@ -10,7 +10,7 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-const maxKeptLineages = 256
+const maxKeptLineages, maxRefusedFlattenings = 256, 16384
 
 // keptLineageCache has the lists of over actorapi.MaxAncestors layers that need no flattening, so that a burst of forks calls no worker.
 type keptLineageCache = lru.Cache[string, struct{}]
@@ -18,6 +18,20 @@ type keptLineageCache = lru.Cache[string, struct{}]
 func newKeptLineageCache() *keptLineageCache {
 	cache, _ := lru.New[string, struct{}](maxKeptLineages) // Fails only for a size below 1.
 	return cache
+}
+
+// refusedFlatteningCache has the MaxBytes of each repository at the time at which its flattening exceeded a limit.
+type refusedFlatteningCache = lru.Cache[model.RepoID, int64]
+
+func newRefusedFlatteningCache() *refusedFlatteningCache {
+	cache, _ := lru.New[model.RepoID, int64](maxRefusedFlattenings) // Fails only for a size below 1.
+	return cache
+}
+
+// isFlatteningRefused reports whether a flattening of repository has exceeded a limit under its present quota.
+func (l leader) isFlatteningRefused(repository *model.Repository) bool {
+	maxBytes, found := l.service.refusedFlattenings.Peek(repository.State.ID)
+	return found && maxBytes == repository.MaxBytes
 }
 
 // flattenBeforeFork waits for the flattening of parent, if one is due. If that fails, the fork is still correct and has a longer lineage.

@@ -75,11 +75,12 @@ type Service struct {
 	forwarder    forwarder
 	tipProposals singleflight.Group
 	// keyedCollections joins the concurrent copies of a collection request.
-	keyedCollections singleflight.Group
-	resends          resendCaches
-	requests         requestCounter
-	lineageChecks    *lineageChecks
-	keptLineages     *keptLineageCache
+	keyedCollections   singleflight.Group
+	resends            resendCaches
+	requests           requestCounter
+	lineageChecks      *lineageChecks
+	keptLineages       *keptLineageCache
+	refusedFlattenings *refusedFlatteningCache
 
 	compactionSlots *scheduler.Queue
 	maintenanceRate *rate.Limiter
@@ -89,15 +90,16 @@ type Service struct {
 // NewService returns a Service without shards.
 func NewService(config Config) *Service {
 	return &Service{
-		config:          config,
-		router:          router.New(config.Network, config.Directory),
-		refs:            newRefCache(),
-		recentPushes:    newRecentPushCache(),
-		resends:         newResendCaches(),
-		lineageChecks:   newLineageChecks(),
-		keptLineages:    newKeptLineageCache(),
-		compactionSlots: scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),
-		maintenanceRate: rate.NewLimiter(maintenanceRowsPerSecond, catalog.MaxExpiriesPerCommand),
+		config:             config,
+		router:             router.New(config.Network, config.Directory),
+		refs:               newRefCache(),
+		recentPushes:       newRecentPushCache(),
+		resends:            newResendCaches(),
+		lineageChecks:      newLineageChecks(),
+		keptLineages:       newKeptLineageCache(),
+		refusedFlattenings: newRefusedFlatteningCache(),
+		compactionSlots:    scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),
+		maintenanceRate:    rate.NewLimiter(maintenanceRowsPerSecond, catalog.MaxExpiriesPerCommand),
 		rowBytes: scheduler.NewQueue(scheduler.Config{
 			Name: "row-bytes", Capacity: maxPendingRowBytes, Share: maxPendingRowBytes / 2, MaxWaiting: scheduler.Unlimited, Timeout: rowBytesTimeout,
 		}),

@@ -92,6 +92,9 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 	work.Pack, err = h.writeMergedPack(ctx, request, getMaxLoggedMergeBytes(isFlattening, packs), func(data, index io.Writer) error {
 		return repack.Merge(ctx, source, first, end, limits, data, index)
 	})
+	if isFlattening && status.GetCode(err) == status.LimitExceeded {
+		return &actorapi.StageResponse{FlatteningError: err.Error()}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +123,7 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 func planCompaction(committed *version, request *actorapi.StageRequest) (input *compaction, first, end int) {
 	inherited := committed.inherited
 	keptCount, isFlatteningDue := planFlattening(inherited.layers)
-	if isFlatteningDue && !request.IsMajor && request.MinOrdinal == nil {
+	if isFlatteningDue && !request.KeepsLineage && !request.IsMajor && request.MinOrdinal == nil {
 		input = &compaction{AncestorCount: len(inherited.layers), KeptAncestorCount: keptCount, KeyDigest: computeKeyDigest(inherited.packs)}
 		return input, inherited.countPacks(input.KeptAncestorCount), len(inherited.packs)
 	}

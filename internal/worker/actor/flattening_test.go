@@ -55,3 +55,23 @@ func TestPlanFlattening_knownIssueCopiesLargeLayersBeyondItsLimits(t *testing.T)
 		knownbug.ExpectFailure(t, "a fork waits for the flattening of its parent", func(t require.TestingT) { require.False(t, isDue) })
 	}
 }
+
+func TestHost_Prepare_continuesAfterAFlatteningAboveTheGrowthLimit(t *testing.T) {
+	defaultGrowthBytes := maxInheritedGrowthBytes
+	t.Cleanup(func() { maxInheritedGrowthBytes = defaultGrowthBytes })
+	maxInheritedGrowthBytes = deltaBaseBytes
+	parent := newTestNode(t).buildChainOfRefUpdates(4, 6000, longBranchPrefix)
+	parent.pushDeltas("refs/heads/base")
+	fork := parent.forkAt("main", "")
+	tip, _ := fork.openView().Refs.Find(mainBranch)
+	mutation := newMutation(nil, model.RefUpdate{Name: "refs/heads/topic", New: tip.ID})
+	require.True(t, fork.prepare(mutation).Backlogged)
+	stage := fork.newStageRequest()
+	stage.MaxBytes = 10_000
+	require.Contains(t, callHost(fork.node, (*Host).Compact, stage).FlatteningError, "quota exceeded")
+
+	stage.KeepsLineage = true
+	require.Empty(t, callHost(fork.node, (*Host).Compact, stage).FlatteningError)
+	request := &actorapi.PrepareRequest{Repo: fork.state, Mutations: []actorapi.Mutation{mutation}, ClusterVersion: fork.node.clusterVersion, KeepsLineage: true}
+	require.NotEmpty(t, callHost(fork.node, (*Host).Prepare, request).Effect)
+}

@@ -67,22 +67,6 @@ func TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs(t *testi
 	})
 }
 
-func TestHost_Compact_knownIssueCannotFlattenDeltasAboveTheGrowthLimit(t *testing.T) {
-	defaultGrowthBytes := maxInheritedGrowthBytes
-	t.Cleanup(func() { maxInheritedGrowthBytes = defaultGrowthBytes })
-	maxInheritedGrowthBytes = deltaBaseBytes
-	parent := newTestNode(t).buildChainOfRefUpdates(4, 6000, longBranchPrefix)
-	parent.pushDeltas("refs/heads/base")
-	fork := parent.forkAt("main", "")
-	tip, _ := fork.openView().Refs.Find(mainBranch)
-	require.True(t, fork.prepare(newMutation(nil, model.RefUpdate{Name: "refs/heads/topic", New: tip.ID})).Backlogged)
-	stage := fork.newStageRequest()
-	stage.MaxBytes = 10_000
-	_, err := tryCallHost(fork.node, (*Host).Compact, stage)
-	knownbug.ExpectFailure(t, "the quota refuses the flattening that pushes wait for", func(t require.TestingT) { require.NoError(t, err) })
-	require.ErrorContains(t, err, "quota exceeded")
-}
-
 // The time of a refusal follows from the bytes that its call inflates, which the account sums.
 func TestView_knownIssueRefusesAHiddenObjectWithMoreWorkThanAnUnknownOne(t *testing.T) {
 	parent := newTestNode(t).createRepository()

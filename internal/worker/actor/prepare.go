@@ -79,7 +79,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if d.isEmpty() && housekeeping.HasExcessRefs(d.inherited.layers) {
+	if d.isEmpty() && !request.KeepsLineage && housekeeping.HasExcessRefs(d.inherited.layers) {
 		return &actorapi.PrepareResponse{Backlogged: true, NeedsMinorCompaction: true}, nil
 	}
 	if d.isEmpty() && housekeeping.IsBacklogged(d.base) {

@@ -106,6 +106,8 @@ type PrepareRequest struct {
 	SizeBytes int64
 	// ClusterVersion selects the formats of the effect.
 	ClusterVersion model.ClusterVersion
+	// KeepsLineage is that of StageRequest. The mutations then wait for no flattening.
+	KeepsLineage bool
 }
 
 // PrepareResponse is the decision on a PrepareRequest.
@@ -164,6 +166,8 @@ type StageRequest struct {
 	IsMajor bool
 	// MinOrdinal, unless it is nil, limits Compact to the own packs from that ordinal, because a collection is reading the others.
 	MinOrdinal *int64
+	// KeepsLineage makes Compact merge own packs although a flattening is due.
+	KeepsLineage bool
 	// CollectsAncestors makes flattening leave out the unreachable objects of the flattened layers.
 	CollectsAncestors bool
 	// Collection, unless it is nil, makes Compact collect garbage.
@@ -206,6 +210,8 @@ type StageResponse struct {
 	Rows []byte
 	// IsPartial asks for another Compact after PendingPack has committed.
 	IsPartial bool
+	// FlatteningError is the limit that the due flattening exceeds.
+	FlatteningError string
 	// RemovedObjectCount and RemovedBytes describe the result of a collection.
 	RemovedObjectCount, RemovedBytes int64
 	// UnpackError is the reason why Ingest rejected the pack.

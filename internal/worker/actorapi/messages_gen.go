@@ -2685,9 +2685,9 @@ func (z *Payload) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Repo"
-	o = append(o, 0x84, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x85, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -2713,6 +2713,9 @@ func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ClusterVersion")
 		return
 	}
+	// string "KeepsLineage"
+	o = append(o, 0xac, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o = msgp.AppendBool(o, z.KeepsLineage)
 	return
 }
 
@@ -2771,6 +2774,12 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ClusterVersion")
 				return
 			}
+		case "KeepsLineage":
+			z.KeepsLineage, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepsLineage")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2789,7 +2798,7 @@ func (z *PrepareRequest) Msgsize() (s int) {
 	for za0001 := range z.Mutations {
 		s += z.Mutations[za0001].Msgsize()
 	}
-	s += 10 + msgp.Int64Size + 15 + z.ClusterVersion.Msgsize()
+	s += 10 + msgp.Int64Size + 15 + z.ClusterVersion.Msgsize() + 13 + msgp.BoolSize
 	return
 }
 
@@ -3098,8 +3107,8 @@ func (z SeqIndex) Msgsize() (s int) {
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.FormerTargets == nil {
 		zb0001Len--
@@ -3107,11 +3116,11 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.AdmittedObjects == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	if z.Merge == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3186,6 +3195,9 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		} else {
 			o = msgp.AppendInt64(o, *z.MinOrdinal)
 		}
+		// string "KeepsLineage"
+		o = append(o, 0xac, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+		o = msgp.AppendBool(o, z.KeepsLineage)
 		// string "CollectsAncestors"
 		o = append(o, 0xb1, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x73, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
 		o = msgp.AppendBool(o, z.CollectsAncestors)
@@ -3200,7 +3212,7 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "AdmittedObjects"
 			o = append(o, 0xaf, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AdmittedObjects)))
@@ -3212,7 +3224,7 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Merge"
 			o = append(o, 0xa5, 0x4d, 0x65, 0x72, 0x67, 0x65)
 			if z.Merge == nil {
@@ -3360,6 +3372,12 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "KeepsLineage":
+			z.KeepsLineage, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepsLineage")
+				return
+			}
 		case "CollectsAncestors":
 			z.CollectsAncestors, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3447,7 +3465,7 @@ func (z *StageRequest) Msgsize() (s int) {
 	} else {
 		s += msgp.Int64Size
 	}
-	s += 18 + msgp.BoolSize + 11
+	s += 13 + msgp.BoolSize + 18 + msgp.BoolSize + 11
 	if z.Collection == nil {
 		s += msgp.NilSize
 	} else {
@@ -3469,9 +3487,9 @@ func (z *StageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Staged"
-	o = append(o, 0x87, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
+	o = append(o, 0x88, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendBytes(o, z.PendingPack)
 	// string "Blobs"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
@@ -3489,6 +3507,9 @@ func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsPartial"
 	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
 	o = msgp.AppendBool(o, z.IsPartial)
+	// string "FlatteningError"
+	o = append(o, 0xaf, 0x46, 0x6c, 0x61, 0x74, 0x74, 0x65, 0x6e, 0x69, 0x6e, 0x67, 0x45, 0x72, 0x72, 0x6f, 0x72)
+	o = msgp.AppendString(o, z.FlatteningError)
 	// string "RemovedObjectCount"
 	o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt64(o, z.RemovedObjectCount)
@@ -3556,6 +3577,12 @@ func (z *StageResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsPartial")
 				return
 			}
+		case "FlatteningError":
+			z.FlatteningError, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FlatteningError")
+				return
+			}
 		case "RemovedObjectCount":
 			z.RemovedObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -3592,6 +3619,6 @@ func (z *StageResponse) Msgsize() (s int) {
 	for za0001 := range z.Extents {
 		s += z.Extents[za0001].Msgsize()
 	}
-	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 10 + msgp.BoolSize + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 12 + msgp.StringPrefixSize + len(z.UnpackError)
+	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 10 + msgp.BoolSize + 16 + msgp.StringPrefixSize + len(z.FlatteningError) + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 12 + msgp.StringPrefixSize + len(z.UnpackError)
 	return
 }
