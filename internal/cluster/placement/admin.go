@@ -122,7 +122,11 @@ func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 // waitForRecovery returns once shard has a leader again, and requires no extent that only an unreachable replica has.
 func (s *Service) waitForRecovery(ctx context.Context, view *mapView, shard model.ShardID, epoch *epochRequest) error {
 	return retryDuringElection(ctx, func(attemptContext context.Context) (err error) {
-		leader := findLeader(s.observeNodes(attemptContext, view.Map, view.Shards[shard].ListHolders()).replicas[shard])
+		leader := s.observeLeader(attemptContext, view.Map, shard)
+		// The placement leader can add voters that view lacks.
+		if current := s.getMap(); leader == nil && !slices.Equal(current.Shards[shard].ListHolders(), view.Shards[shard].ListHolders()) {
+			leader = s.observeLeader(attemptContext, current.Map, shard)
+		}
 		switch {
 		case leader == nil:
 			err = status.Errorf(status.OutcomeUnknown, "the recovery of shard %d is still running", shard)
@@ -136,6 +140,10 @@ func (s *Service) waitForRecovery(ctx context.Context, view *mapView, shard mode
 		}
 		return err
 	})
+}
+
+func (s *Service) observeLeader(ctx context.Context, m *plan.Map, shard model.ShardID) *replicaState {
+	return findLeader(s.observeNodes(ctx, m, m.Shards[shard].ListHolders()).replicas[shard])
 }
 
 func (s *Service) handleAcceptExtentLoss(ctx context.Context, request *replicaRequest) (*empty, error) {

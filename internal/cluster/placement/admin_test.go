@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 )
 
@@ -32,4 +33,13 @@ func TestService_checksCommandsAgainstItsOwnState(t *testing.T) {
 			return assert.Error(t, err) && strings.Contains(err.Error(), expected) || t.Failed()
 		}, time.Minute, time.Millisecond)
 	}
+}
+
+// The placement leader can add voters as soon as a recovered shard has a leader.
+func TestService_WaitForRecovery_countsVotersThatJoinedMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := startSystemShard(t)[0]
+	earlier := *s.getMap().Map
+	earlier.Shards = []plan.Shard{{ID: model.SystemShard, Replicas: []model.NodeID{s.self}}}
+	require.NoError(t, s.waitForRecovery(t.Context(), &mapView{Map: &earlier}, model.SystemShard, &epochRequest{}))
 }
