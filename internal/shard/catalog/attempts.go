@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"gitfleet/internal/model"
@@ -10,6 +12,12 @@ import (
 const (
 	maxAttemptRecords     = 16384
 	maxAttemptResultBytes = 1 << 20
+	// From cluster version 4, results above maxRetainedResultBytes in total are reduced to
+	// reducedResultBytes. Their records remain, and so do the newest maxAttemptResultBytes.
+	maxRetainedResultBytes = 2 * maxAttemptResultBytes
+	reducedResultBytes     = maxRetainedResultBytes * 3 / 4
+	// droppedResultSize is the ResultSize of an applied attempt whose result is no longer stored.
+	droppedResultSize = 1<<32 - 1
 	// maxAdmissionAge is the number of newer records beyond which an attempt is not started,
 	// so that its own record is still retained when it needs to be resolved.
 	maxAdmissionAge = 1024
@@ -19,15 +27,49 @@ const (
 	minAttemptRecords = maxAdmissionAge + maxAdmissionAge/4
 )
 
-func (l *attemptLog) addRecord(record attemptRecord, result []byte) {
+// getStoredSize returns the number of bytes that the record has in attemptLog.Results.
+func (r *attemptRecord) getStoredSize() int {
+	if r.ResultSize == droppedResultSize {
+		return 0
+	}
+	return int(r.ResultSize)
+}
+
+func (l *attemptLog) addRecord(record attemptRecord, result []byte, version model.ClusterVersion) {
 	record.ResultSize = uint32(len(result))
 	l.Records = append(l.Records, record)
 	l.Results = append(l.Results, result...)
-	for len(l.Records) > maxAttemptRecords || len(l.Results) > maxAttemptResultBytes ||
+	for len(l.Records) > maxAttemptRecords || version < model.ClusterVersion4 && len(l.Results) > maxAttemptResultBytes ||
 		len(l.Records) > minAttemptRecords && l.Records[0].Index < l.RetainedIndex {
 		oldest := l.Records[0]
-		l.Floor, l.Records, l.Results = oldest.Index, l.Records[1:], l.Results[oldest.ResultSize:]
+		l.Floor, l.Records, l.Results = oldest.Index, l.Records[1:], l.Results[oldest.getStoredSize():]
 	}
+	if len(l.Results) > maxRetainedResultBytes {
+		l.dropLargestResults()
+	}
+}
+
+// dropLargestResults leaves Floor unchanged, so that large results expire no other attempt.
+// It replaces Records and Results, which a running checkpoint shares.
+func (l *attemptLog) dropLargestResults() {
+	records := slices.Clone(l.Records)
+	var candidates []*attemptRecord
+	for index, suffixBytes := 0, len(l.Results); suffixBytes > maxAttemptResultBytes; index++ {
+		candidates = append(candidates, &records[index])
+		suffixBytes -= records[index].getStoredSize()
+	}
+	slices.SortStableFunc(candidates, func(a, b *attemptRecord) int { return cmp.Compare(b.getStoredSize(), a.getStoredSize()) })
+	retainedBytes := len(l.Results)
+	for ; retainedBytes > reducedResultBytes; candidates = candidates[1:] {
+		retainedBytes -= candidates[0].getStoredSize()
+		candidates[0].ResultSize = droppedResultSize
+	}
+	results, offset := make([]byte, 0, retainedBytes), 0
+	for index := range records {
+		results = append(results, l.Results[offset:offset+records[index].getStoredSize()]...)
+		offset += l.Records[index].getStoredSize()
+	}
+	l.Records, l.Results = records, results
 }
 
 // advanceTime ages the records. now is the time of the command at index.
@@ -43,7 +85,7 @@ func (l *attemptLog) findRecord(attempt model.Attempt) (*attemptRecord, []byte) 
 	end := len(l.Results)
 	for i := len(l.Records) - 1; i >= 0 && l.Records[i].Index > attempt.BaseIndex; i-- {
 		record := &l.Records[i]
-		start := end - int(record.ResultSize)
+		start := end - record.getStoredSize()
 		if record.Nonce == attempt.Nonce {
 			return record, l.Results[start:end:end]
 		}
@@ -78,19 +120,22 @@ func (c *Catalog) newAttemptExpiredError() error {
 // the attempt is never applied.
 func (c *Catalog) resolveAttempt(attempt model.Attempt) Outcome {
 	if record, result := c.attempts.findRecord(attempt); record != nil {
+		if record.ResultSize == droppedResultSize {
+			return Outcome{Err: c.newAttemptExpiredError()}
+		}
 		return Outcome{Result: result, Repeated: !record.Aborted}
 	}
 	if attempt.BaseIndex < c.attempts.Floor {
 		return Outcome{Err: c.newAttemptExpiredError()}
 	}
-	c.attempts.addRecord(attemptRecord{Nonce: attempt.Nonce, Index: c.applied, Aborted: true}, nil)
+	c.attempts.addRecord(attemptRecord{Nonce: attempt.Nonce, Index: c.applied, Aborted: true}, nil, c.version)
 	return Outcome{}
 }
 
 // recordResult stores the result of a successful command under its attempt and idempotency key.
 func (c *Catalog) recordResult(command *Command, result []byte) Outcome {
 	for _, attempt := range command.Attempts {
-		c.attempts.addRecord(attemptRecord{Nonce: attempt.Nonce, Index: c.applied}, result)
+		c.attempts.addRecord(attemptRecord{Nonce: attempt.Nonce, Index: c.applied}, result, c.version)
 	}
 	c.putIdempotencyRecord(command.Idempotency, result, command.Time)
 	return Outcome{Result: result}

@@ -60,7 +60,7 @@ func (c *Catalog) applyCommit(command *Command) error {
 	}
 	for i, push := range commit.Pushes {
 		repository.LastPushAt = command.Time
-		c.attempts.addRecord(attemptRecord{Nonce: command.Attempts[i].Nonce, Index: c.applied}, push.Result)
+		c.attempts.addRecord(attemptRecord{Nonce: command.Attempts[i].Nonce, Index: c.applied}, push.Result, c.version)
 		c.putIdempotencyRecord(push.Idempotency, push.IdempotencyRecord, command.Time)
 	}
 	if commit.CollectionResult != nil {
