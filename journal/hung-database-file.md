@@ -7,4 +7,4 @@
 - **What failed:** The first fix missed the prefetch of a parent's database, so its forks still waited. An independent model-run test of the fix found that.
 - **Tests:** `TestHungDatabase_isReadFromAnotherReplica`, `TestHungDatabase_doesNotBlockAFork`, `TestFileProbe_measuresTheWaitForEachBlock`.
 - **Cost:** One file takes the whole node out of service until its read returns, so stopping a second node of three then stops every repository. Each call has a timer, and slow calls cause reads of up to 25 MiB/s. Speed was not measured.
-- **Limit:** The probe only reads, so it misses a file whose writes alone hang.
+- **Open:** The probe only reads, so it misses a file whose writes alone hang: `TestFileProbe_stallsOnAFileWhoseWritesHang`. A sync in the probe was considered and not built. It would wait for all unwritten pages at once, so a large database on a busy disk could make a healthy node faulty. It would also miss temporary files, packs and the log.

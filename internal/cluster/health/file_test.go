@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/storage/durable/durabletest"
+	"gitfleet/internal/support/knownbug"
 )
 
 func TestFileProbe_measuresTheWaitForEachBlock(t *testing.T) {
@@ -27,4 +30,20 @@ func TestFileProbe_measuresTheWaitForEachBlock(t *testing.T) {
 			return err == nil && probe.GetStall() == 0
 		}, time.Minute, 10*time.Millisecond)
 	}
+}
+
+func TestFileProbe_stallsOnAFileWhoseWritesHang(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "database")
+	require.NoError(t, os.WriteFile(path, []byte("content"), 0o600))
+	defer durabletest.BlockWrites(t, path)()
+	probe, finished := NewFileProbe(), make(chan struct{}, 1)
+	go func() {
+		probe.runOperation(t.Context(), func() { probe.readFile(t.Context(), path) })
+		finished <- struct{}{}
+	}()
+	// The stall is far above any delay of a busy machine.
+	require.Eventually(t, func() bool { return len(finished) > 0 || probe.GetStall() >= 30*time.Second }, time.Minute, 10*time.Millisecond)
+	knownbug.ExpectFailure(t, "no probe detects a file whose writes alone hang", func(t require.TestingT) {
+		require.GreaterOrEqual(t, probe.GetStall(), minFaultStall)
+	})
 }

@@ -25,6 +25,7 @@ import (
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/durable/durabletest"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
@@ -304,6 +305,26 @@ func TestFetchSnapshot_getsALaterCheckpointIfTheSourceHasPrunedAVersion(t *testi
 	require.Greater(t, position.Index, prunedIndex)
 	require.NoError(t, install())
 	require.NoError(t, repodb.Verify(follower.directory, latest))
+}
+
+func TestFetchSnapshot_installsTheVersionsOfItsCatalogIfTheSourceIsAheadOfItsLog(t *testing.T) {
+	t.Parallel()
+	owner, follower, target, tip := startWithStoredRepository(t)
+	owner.pushCommit(target, tip)
+	require.NoError(t, owner.runCheckpoint(owner))
+	version := owner.getState(target).GetSnapshot()
+	owner.appendDroppedEffects(version) // A repair can give the source such a file.
+	require.NoError(t, repodb.Remove(follower.directory, target.ID))
+	var install func() error
+	waitUntil(t, func() bool { // A dial can time out on a busy machine.
+		var err error
+		_, install, err = follower.getReplica().FetchSnapshot(t.Context(), owner.network.Self())
+		return err == nil
+	})
+	require.NoError(t, install())
+	knownbug.ExpectFailure(t, "a copied database has pruned the version of its replica's log", func(t require.TestingT) {
+		require.NoError(t, repodb.Verify(follower.directory, version))
+	})
 }
 
 // pushRowExtents makes count pushes that a checkpoint cannot append to the journal.

@@ -72,6 +72,13 @@ func FailLookups(t testing.TB, paths ...string) (restore func()) {
 	return func() { stop() }
 }
 
+// BlockWrites delays each write and sync of path until restore is called, for at most a minute.
+func BlockWrites(t testing.TB, path string) (restore func()) {
+	t.Helper()
+	stop := startTrace(t, "--inject=write,pwrite64,fsync,fdatasync:delay_enter=60s", "--trace-path="+path)
+	return func() { stop() }
+}
+
 func parseTrace(output string) (calls []systemCall) {
 	var submittedPaths []string
 	for _, match := range callPattern.FindAllStringSubmatch(output, -1) {
