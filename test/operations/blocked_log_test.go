@@ -14,14 +14,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/node"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
-func TestBlockedLogOutput_neitherStopsNodeNorLosesAuditRecords(t *testing.T) {
-	t.Parallel()
+// Each audit record has auditLabel, so auditRecordCount records exceed the 64 KiB of a pipe.
+const auditRecordCount = 200
+
+var auditLabel = strings.Repeat("x", 100)
+
+// fillLogPipe returns a node that has acknowledged auditRecordCount changes, and the unread pipe of its log.
+func fillLogPipe(t *testing.T) (*testcluster.Node, *os.File) {
 	path := filepath.Join(t.TempDir(), "log")
 	require.NoError(t, syscall.Mkfifo(path, 0o600))
-	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+	pipe, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { pipe.Close() })
 	c := testcluster.Start(t, testcluster.Options{ConfigureNode: func(node *testcluster.Node) {
@@ -29,20 +36,51 @@ func TestBlockedLogOutput_neitherStopsNodeNorLosesAuditRecords(t *testing.T) {
 			node.Command = slices.Insert(node.Command, 0, "sh", "-c", `exec "$@" 2>"$0"`, path)
 		}
 	}})
-	// Each audit record has the label, so these records exceed the 64 KiB of the pipe.
-	const recordCount = 200
-	blocked, label := c.Nodes[faultyIndex], strings.Repeat("x", 100)
-	for range recordCount {
-		blocked.Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "log", Access: "read", Label: label}, nil)
+	blocked := c.Nodes[faultyIndex]
+	for range auditRecordCount {
+		blocked.Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "log", Access: "read", Label: auditLabel}, nil)
 	}
-	blocked.Call(http.MethodGet, "/readyz", nil, nil)
+	return blocked, pipe
+}
 
+func requireAuditRecords(t require.TestingT, pipe *os.File) {
 	require.NoError(t, pipe.SetReadDeadline(time.Now().Add(testcluster.Timeout)))
 	lines := bufio.NewScanner(pipe)
-	for count := 0; count < recordCount; {
+	for count := 0; count < auditRecordCount; {
 		require.True(t, lines.Scan(), "the log has %d audit records", count)
-		if strings.Contains(lines.Text(), "msg=audit") && strings.Contains(lines.Text(), label) {
+		if strings.Contains(lines.Text(), "msg=audit") && strings.Contains(lines.Text(), auditLabel) {
 			count++
 		}
 	}
+}
+
+func TestBlockedLogOutput_neitherStopsNodeNorLosesAuditRecords(t *testing.T) {
+	t.Parallel()
+	blocked, pipe := fillLogPipe(t)
+	blocked.Call(http.MethodGet, "/readyz", nil, nil)
+	requireAuditRecords(t, pipe)
+}
+
+func TestBlockedLogOutput_gracefulStopLosesNoAuditRecords(t *testing.T) {
+	t.Parallel()
+	blocked, pipe := fillLogPipe(t)
+	blocked.SendSignal(syscall.SIGTERM)
+	testcluster.WaitUntil(t, func() error { // The lock is the last component that a node closes.
+		lock, err := node.LockDirectory(blocked.DataDirectory)
+		if err != nil {
+			return err
+		}
+		return lock.Close()
+	})
+	requireAuditRecords(t, pipe)
+	require.NoError(t, blocked.WaitForExit())
+}
+
+func TestBlockedLogOutput_killLosesNoAuditRecords(t *testing.T) {
+	t.Parallel()
+	blocked, pipe := fillLogPipe(t)
+	blocked.Kill()
+	knownbug.ExpectFailure(t, "a node that is killed while its log output is blocked loses audit records", func(t require.TestingT) {
+		requireAuditRecords(t, pipe)
+	})
 }

@@ -98,6 +98,19 @@ func (w *Writer) finishLine() (next queuedLine, exists bool) {
 	return w.queue[0], true
 }
 
+// Flush waits until the output has taken the lines that are queued now. It has no timeout,
+// because they can include the audit records of acknowledged changes.
+func (w *Writer) Flush() {
+	w.mutex.Lock()
+	if len(w.queue) == 0 {
+		w.mutex.Unlock()
+		return
+	}
+	lastLine := w.queue[len(w.queue)-1]
+	w.mutex.Unlock()
+	<-lastLine.written
+}
+
 // IsBacklogged reports whether half of the queue is in use. The other half is for the lines of running requests.
 func (w *Writer) IsBacklogged() bool {
 	w.mutex.Lock()

@@ -1,0 +1,16 @@
+# A graceful stop dropped queued audit records
+
+**Found by** an independent model-run test of access control. It paused the reader of a node's standard error, created 600 repositories
+and sent SIGTERM. The node exited with status 0, and 408 creations had no record.
+
+**Cause.** The process did not wait for the [log queue](blocked-log-output.md), which 5c1499f did not have.
+
+**Fix.** `logqueue.Writer.Flush` runs after the node has closed its files and ports. It has no timeout: the waiting process holds
+no lock, and an exit could only lose the records.
+
+**Test.** `TestBlockedLogOutput_gracefulStopLosesNoAuditRecords`.
+
+**Cost.** A node with a blocked log exits only when the reader resumes or closes, or its supervisor kills it.
+
+**Open.** A kill or crash while the output is blocked still loses the queue (`TestBlockedLogOutput_killLosesNoAuditRecords`).
+A fix must hold each response until its record is written, so that a stalled collector stops all creations again, or store the queue on disk. Neither was tried.
