@@ -72,6 +72,9 @@ func (s *Server) serveBackupCall(c *call) error {
 	if err != nil {
 		return err
 	}
+	if err := c.confirmTokenKey(); err != nil {
+		return err
+	}
 	response, err := handler(&backupCall{call: c, server: s, message: message, files: body})
 	if err != nil {
 		return err

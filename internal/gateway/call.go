@@ -157,6 +157,10 @@ func (s *Server) authenticateCall(c *call) (err error) {
 	return err
 }
 
+func (c *call) confirmTokenKey() error {
+	return c.config.Authority.ConfirmTokenKey(c.ctx, c.request.Header.Get("Authorization"))
+}
+
 func (c *call) authorizePath(permission auth.Permission) error {
 	namespace, name := c.request.PathValue("namespace"), c.request.PathValue("name")
 	var err error

@@ -79,7 +79,8 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	options.applyToClaims(&claims, record.ReadRepos)
 	token, err := s.issueToken(c, claims)
 	if err != nil {
-		return err
+		// The code of err would tell the client and the audit log that nothing was applied.
+		return status.Errorf(status.OutcomeUnknown, "repository %s was created, but no token was issued: %v", record.Name, err)
 	}
 	repository := s.describeRepository(c, record)
 	repository.Token, repository.TokenExpiresAt = token, convertTime(claims.ExpiresAt)

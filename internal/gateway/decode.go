@@ -34,6 +34,9 @@ func (c *call) decodeBody(input any, limit int64) error {
 	if int64(len(body)) > limit {
 		return status.Errorf(status.LimitExceeded, "the request body exceeds the limit of %d bytes", limit)
 	}
+	if err := c.confirmTokenKey(); err != nil {
+		return err
+	}
 	c.input = input
 	return decodeJSON(body, input)
 }

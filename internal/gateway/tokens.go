@@ -120,8 +120,7 @@ func (s *Server) mintToken(c *call) error {
 // Otherwise a slowly sent request would exchange a token of a leaked secret for one of the new secret.
 func (s *Server) issueToken(c *call, claims auth.Claims) (string, error) {
 	issued := s.authority.Sign(claims)
-	callerToken, _ := auth.ParseAuthorization(c.request.Header.Get("Authorization"))
-	if _, err := s.authority.Verify(callerToken, c.start); err != nil {
+	if err := c.confirmTokenKey(); err != nil {
 		return "", err
 	}
 	c.issuedToken = claims.ID

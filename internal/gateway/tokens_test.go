@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -31,7 +33,13 @@ func TestServer_issuesNoTokenToACallerWhoseKeyEndsDuringTheRequest(t *testing.T)
 	backend := new(rotatingBackend)
 	server := newTestServer(t, backend)
 	backend.authority = server.authority
-	require.Equal(t, http.StatusUnauthorized, sendAsAdmin(server, http.MethodPost, "/v1/repos", `{"name": "a/b"}`).Code)
+	var log bytes.Buffer
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	response := sendAsAdmin(server, http.MethodPost, "/v1/repos", `{"name": "a/b"}`)
+	require.NotRegexp(t, `gf\d_`, response.Body.String())
+	require.Equal(t, http.StatusGatewayTimeout, response.Code, "the creation was applied")
+	require.Contains(t, log.String(), "msg=audit method=POST path=/v1/repos outcome=unknown")
 }
 
 // revocationBackend records the expiry of the last revocation.

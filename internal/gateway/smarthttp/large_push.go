@@ -73,6 +73,9 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 		received.Close()
 		return e.serveSpooledPush(ctx, data[:len(data)-len(packStart)], packStart, rest, commands.SideBand)
 	}
+	if err := e.confirmTokenKey(ctx); err != nil {
+		return err
+	}
 	return e.awaitPush(ctx, e.startPush(ctx, received, nil, false), commands.SideBand)
 }
 

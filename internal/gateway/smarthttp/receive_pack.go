@@ -50,6 +50,9 @@ func (e *exchange) servePush(ctx context.Context) error {
 	if len(body) > model.MaxSmallPushBytes {
 		return e.serveLargePush(ctx, body, decoded.reader)
 	}
+	if err := e.confirmTokenKey(ctx); err != nil {
+		return err
+	}
 	if err := e.reservation.Enter(ctx, e.Admission.Continuation); err != nil {
 		return err
 	}

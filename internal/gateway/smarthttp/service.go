@@ -149,6 +149,10 @@ func (s *Service) authorizeRequest(ctx context.Context, request *Request) (shard
 	return claims.NewTarget(request.Name), claims.Authorize(permission, request.Name)
 }
 
+func (e *exchange) confirmTokenKey(ctx context.Context) error {
+	return e.Authority.ConfirmTokenKey(ctx, e.request.Authorization)
+}
+
 // maxPooledBytes is the largest response that is assembled in a pooled buffer and written at once.
 const maxPooledBytes = admission.SmallResponseBytes
 

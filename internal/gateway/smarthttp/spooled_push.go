@@ -77,6 +77,9 @@ func (e *exchange) serveSpooledPush(ctx context.Context, head, packStart []byte,
 	defer p.head.Close()
 	defer p.cancelPush()
 	uploadErr := p.receivePack(ctx, body)
+	if uploadErr == nil {
+		uploadErr = e.confirmTokenKey(ctx)
+	}
 	if p.spool.Finish(uploadErr); uploadErr == nil {
 		if p.push == nil {
 			p.startPush(ctx, false)

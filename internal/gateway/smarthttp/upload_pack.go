@@ -88,6 +88,9 @@ func (e *exchange) readFetchRequest(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := e.confirmTokenKey(ctx); err != nil {
+		return nil, err
+	}
 	return body, e.reservation.Enter(ctx, e.Admission.Continuation)
 }
 
