@@ -6,4 +6,4 @@
 - **Fix:** From cluster version 4, only count and age drop records. Above 2 MiB, the largest results outside the newest 1 MiB are dropped until 1.5 MiB remain. Their records still prevent a second application. Every result that the old rule kept is kept.
 - **Tests:** `TestLargeResults_expireNoOtherAttemptFromVersion4`, `TestResolve_returnsTheExactResultOrAnError`.
 - **Cost:** Up to 1 MiB more results in the memory and the checkpoint of each busy shard.
-- **Open:** A write whose own result is among the largest gets 504 if it loses its response and over 1 MiB of results follow before it is resolved: `TestResolve_findsTheLargestResultAfterManyOthers`. Keeping every result for a minute would let one client fill the memory of each replica.
+- **Open:** A write whose own result is among the largest gets 504 if it loses its response and that result and the later ones exceed 1 MiB before it is resolved: `TestResolve_findsTheLargestResultAfterManyOthers`. Keeping every result for a minute would let one client fill the memory of each replica.
