@@ -21,5 +21,5 @@ That test also found that the 504 quoted the refusal's "nothing was applied". `C
 - **Tests:** `TestConnectionLimit_evictedRequestsGetARetryableRefusal`, whose partial first head now expects 504, `TestEviction_refusesAnUnreadRequestOnlyAfterADirectOne` and `TestServer_evictionWaitsForTheHeadDuringTheGrace`.
 - **Result:** With real git and a delay of 0.2 s, 4 of 4 copies got 429 before the fix, and none after it. With a delay of 3 s, 4 of 4 got 504.
   `-seed 8120 -kinds overload -faults 1` passed with an `RLIMIT_NOFILE` of 6,000: evictions refused 51,719 requests with 429, and none got 504.
-- **Cost:** A node accepts only 9/8 of its connection limit a second if those connections stay silent. A direct client whose first head takes over 1 s can get 504 instead of 429.
+- **Cost:** A node accepts only 9/8 of its connection limit a second if those connections [never complete a request](silent-connections-delay.md). A direct client whose first head takes over 1 s can get 504 instead of 429.
   A proxy that adds its forwarding header to only some requests of a connection counts as a direct client after the others.

@@ -35,3 +35,17 @@ func TestComparePairsBaseNamesLikeGit(t *testing.T) {
 		require.Equal(t, []string{w.RunGit("diff", "--name-only", "--diff-filter=R", base, "HEAD")}, targets, name)
 	}
 }
+
+func TestComparePrefersTheBaseNameInATie(t *testing.T) {
+	f := startFixture(t)
+	base := f.createWithLines("team/app")
+	w := f.cloneRepository("team/app")
+	w.RunGit("rm", "lines")
+	for _, path := range []string{"a/first", "a/lines"} {
+		w.CommitFile(path, []byte(formatNumberedLines(0, 1, 2, 3, 4)))
+	}
+	w.RunGit("push")
+	require.Equal(t, "a/lines", w.RunGit("diff", "--name-only", "--diff-filter=R", base, "HEAD"))
+	files := decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/team/app/compare?head=main&base="+base, nil)).Files
+	require.Equal(t, "lines", files[1].RenamedFrom)
+}

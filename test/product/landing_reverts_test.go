@@ -3,6 +3,7 @@ package product
 import (
 	"strings"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -84,7 +85,7 @@ func testLandingKeepsARevertAfterAMergingPullWithLaterChanges(f *fixture, namesp
 }
 
 func testLandingRefusesOnlyMergesThatRestoreAnUndonePart(f *fixture, namespace string) {
-	landed := formatNumberedLines(5, 15)
+	landed, padding := formatNumberedLines(5, 15), strings.Repeat("x", 4<<20)
 	rewriteLine := func(content, text string) string { return strings.Replace(content, "edited line 15", text, 1) }
 	for caseName, test := range map[string]struct {
 		upstream string
@@ -97,6 +98,11 @@ func testLandingRefusesOnlyMergesThatRestoreAnUndonePart(f *fixture, namespace s
 		"adjacent":   {formatNumberedLines(4, 14), []string{formatNumberedLines(4, 5, 14, 15)}, true},
 		"resolved":   {rewriteLine(landed, "theirs"), []string{rewriteLine(landed, "resolved")}, false},
 		"removed":    {formatNumberedLines(15), []string{landed, formatNumberedLines(10, 15)}, false},
+		"neighbor":   {formatNumberedLines(15), []string{formatNumberedLines(5, 6, 15), formatNumberedLines(6, 15)}, false},
+		"retained":   {formatNumberedLines(15), []string{formatNumberedLines(5, 6, 15)}, true},
+		"reworded":   {formatNumberedLines(5), []string{rewriteLine(formatNumberedLines(5, 14, 15), "reworded")}, true},
+		"large":      {formatNumberedLines(15) + padding, []string{landed + padding}, true},
+		"large-kept": {landed + padding, []string{landed + padding}, false},
 		"deliberate": {formatNumberedLines(15), []string{landed, formatNumberedLines(15), landed}, false},
 	} {
 		name := namespace + "/" + caseName
@@ -113,9 +119,47 @@ func testLandingRefusesOnlyMergesThatRestoreAnUndonePart(f *fixture, namespace s
 			w.CommitFile("lines", []byte(version))
 		}
 		if _, err := w.TryGit("push", "origin", "HEAD:refs/land/main"); test.isRefused {
-			require.ErrorContains(f.t, err, "reapplies", caseName)
+			assert.ErrorContains(f.t, err, "reapplies", caseName)
 		} else {
-			require.NoError(f.t, err, caseName)
+			assert.NoError(f.t, err, caseName)
+		}
+	}
+}
+
+func testLandingKeepsARevertAcrossSiblingCopiesAndSplitFiles(f *fixture, namespace string) {
+	for caseName, test := range map[string]struct {
+		keptLines []int
+		isSibling bool
+	}{
+		"sibling-whole": {nil, true}, "sibling-part": {[]int{15}, true}, "sibling-kept": {[]int{5, 15}, true},
+		"split-whole": {nil, false}, "split-kept": {[]int{5, 15}, false},
+	} {
+		name := namespace + "/" + caseName
+		f.createWithLines(name)
+		w := f.cloneRepository(name)
+		w.CommitFile("staged", []byte("staged"))
+		w.RunGit("push", "origin", "HEAD:refs/heads/staging")
+		w.RunGit("reset", "--hard", "HEAD~")
+		f.appendFile(name, "other", []byte("other"))
+		w.CommitFile("lines", []byte(formatNumberedLines(5, 15)))
+		landHead(w)
+		upstream := formatNumberedLines(append(test.keptLines, 10)...)
+		f.appendFile(name, "lines", []byte(upstream))
+		if test.isSibling {
+			w.RunGit("push", "origin", "HEAD:refs/land/staging")
+			w.RunGit("fetch")
+			w.RunGit("reset", "--hard", "origin/staging")
+		} else {
+			other := f.cloneRepository(name)
+			other.RunGit("mv", "lines", "first")
+			other.CommitFile("second", []byte(upstream+"tail\n"))
+			other.RunGit("push")
+		}
+		w.RunGit("pull", "--no-rebase", "--no-edit")
+		if _, err := w.TryGit("push", "origin", "HEAD:refs/land/main"); len(test.keptLines) < 2 {
+			assert.ErrorContains(f.t, err, "reapplies", caseName)
+		} else {
+			assert.NoError(f.t, err, caseName)
 		}
 	}
 }

@@ -88,6 +88,7 @@ func TestLanding(t *testing.T) {
 		"renamed":     testLandingKeepsTheRevertOfADeletionInARenamedFile,
 		"merges":      testLandingKeepsARevertAfterAMergingPullWithLaterChanges,
 		"parts":       testLandingRefusesOnlyMergesThatRestoreAnUndonePart,
+		"siblings":    testLandingKeepsARevertAcrossSiblingCopiesAndSplitFiles,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
 		"sizes":       testLandingAcceptsEveryPackSize,

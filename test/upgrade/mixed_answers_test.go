@@ -97,6 +97,9 @@ func TestUpgrade_repositoryWithAnOverlongRefCanBeFetched(t *testing.T) {
 			require.Equal(t, commit, target.RunGit("rev-parse", "FETCH_HEAD"))
 		}
 		target.RunGit("fetch", d.node.GetRemote(target.Name), overlongRef+":refs/heads/short")
+		target.RunGit("clone", "--mirror", d.node.GetRemote(target.Name), "mirror")
+		_, err := target.TryGit("--git-dir=mirror", "push", "--mirror")
+		require.ErrorContains(t, err, "replace an overlong ref by its alias")
 		d.node.Call(http.MethodDelete, "/v1/repos/"+target.Name+"/"+overlongRef+"?expected_id="+commit, nil, nil)
 		target.RunGit(fetchArguments...)
 	})

@@ -76,6 +76,8 @@ type connection struct {
 	isDirect bool
 	// graceDeadline is the end of Config.EvictionGrace for the current wait, or nil if that has none.
 	graceDeadline atomic.Pointer[time.Time]
+	// firstGrace is the part of Config.EvictionGrace that remained for the first wait when the connection was accepted.
+	firstGrace time.Duration
 
 	mutex sync.Mutex
 	// cancelRequest is nil between requests.
@@ -83,11 +85,14 @@ type connection struct {
 	isClosed      bool
 }
 
-func newConnection(server *Server, accepted net.Conn) *connection {
-	c := &connection{server: server}
+func newConnection(server *Server, accepted net.Conn, hasInput bool) *connection {
+	c := &connection{server: server, firstGrace: server.config.EvictionGrace}
+	if !hasInput { // The kernel has withheld the connection for that long.
+		c.firstGrace -= deferredAcceptSeconds * time.Second
+	}
 	c.socket = socket.WrapClient(accepted, server.config.StallTimeout, &c.slot)
 	c.stream = c.socket
-	c.startGrace()
+	c.startGrace(c.firstGrace)
 	return c
 }
 
@@ -122,7 +127,7 @@ func (c *connection) performHandshake() (ok bool) {
 	if c.server.config.TLS == nil {
 		return true
 	}
-	c.startGrace() // The wait for a processor does not count against the client.
+	c.startGrace(c.firstGrace) // The wait for a processor does not count against the client.
 	secure := socket.Secure(c.socket, c.server.config.TLS, tls.Server)
 	err := secure.Handshake()
 	if recordErr, isRecordErr := errors.AsType[tls.RecordHeaderError](err); isRecordErr && recordErr.Conn != nil {
@@ -133,7 +138,7 @@ func (c *connection) performHandshake() (ok bool) {
 		return false
 	}
 	c.stream, c.tlsState = secure, new(secure.ConnectionState())
-	c.startGrace()
+	c.startGrace(c.server.config.EvictionGrace)
 	return true
 }
 
@@ -194,7 +199,7 @@ func (c *connection) serveRequest() (isReusable bool) {
 	isReusable = c.response.finish(c.runHandler(request))
 	c.setCancelRequest(nil)
 	if isReusable && !c.isDirect {
-		c.startGrace()
+		c.startGrace(c.server.config.EvictionGrace)
 	}
 	if !isReusable && c.response.state.err == nil {
 		if c.isEvicted.Load() && !c.response.state.isLast { // The eviction has interrupted requestBody.skip.

@@ -21,8 +21,8 @@ func (c *connection) beginEviction() {
 }
 
 // startGrace precedes a wait for a TLS handshake or for the head of a request.
-func (c *connection) startGrace() {
-	c.graceDeadline.Store(new(time.Now().Add(c.server.config.EvictionGrace)))
+func (c *connection) startGrace(duration time.Duration) {
+	c.graceDeadline.Store(new(time.Now().Add(duration)))
 }
 
 // disableWaitsAfterGrace ends the waits for the client at graceDeadline, which may advance meanwhile.

@@ -172,3 +172,25 @@ func TestServer_evictionRefusesATLSHandshakeAfterTheGrace(t *testing.T) {
 		require.Equal(t, evictionResponseText, response)
 	})
 }
+
+func TestServer_graceIncludesTheDeferredAccept(t *testing.T) {
+	runOnPlainAndTLS(t, Config{EvictionGrace: deferredAcceptSeconds * time.Second}, func(t *testing.T, server testServer) {
+		server.clientTLS = nil
+		server.connectClient("")
+		server.waitForGrace()
+		server.visitConnections(func(c *connection) { require.LessOrEqual(t, time.Until(*c.graceDeadline.Load()), time.Duration(0)) })
+	})
+}
+
+func TestServer_incompleteRequestsDoNotDelayANewOne(t *testing.T) {
+	server := startServer(t, "http", Config{MaxConnections: 1, EvictionGrace: time.Hour})
+	server.connectClient("P")
+	server.connectClient("P")
+	require.Eventually(t, func() bool { return server.countConnections() == 2 }, time.Minute, time.Millisecond)
+	client := server.connectClient(formatRequest("/", "new"))
+	require.NoError(t, client.SetDeadline(time.Now().Add(shortStallTimeout)))
+	response := client.readResponse()
+	knownbug.ExpectFailure(t, "evicted connections with an incomplete request delay new ones", func(t require.TestingT) {
+		require.Equal(t, "200 new <nil>", response)
+	})
+}

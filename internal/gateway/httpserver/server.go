@@ -26,6 +26,7 @@ import (
 
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/idlepool"
+	"gitfleet/internal/support/socket"
 	"gitfleet/internal/support/wait"
 )
 
@@ -116,7 +117,8 @@ func (s *Server) startConnection(l *listener, accepted *acceptResult, buffer []b
 		_, _, _ = syscall.RawSyscall(syscall.SYS_CLOSE, accepted.descriptor, 0, 0)
 		return
 	}
-	c := newConnection(s, l.newClientSocket(accepted))
+	hasInput := len(socket.Peek(accepted.descriptor, buffer[:1])) > 0
+	c := newConnection(s, l.newClientSocket(accepted), hasInput)
 	c.wasAdmitted = wasAdmitted
 	// Close waits for the connection's goroutine, and the accept loop must not.
 	c.entry = s.limiter.AddWithEviction(func() { go c.abort() }, c.beginEviction)

@@ -8,6 +8,8 @@ import (
 const (
 	// RenamePercent is the similarity from which Git pairs a deleted and an added file.
 	RenamePercent = 50
+	// ScorePerPercent converts a similarity to the result of Signature.MeasureScore.
+	ScorePerPercent = 600
 	// Git cuts a file into chunks at each line feed and after maxChunkBytes, and hashes them modulo
 	// chunkHashModulus. Collisions raise the similarity of large files, so Signature has the same ones.
 	maxChunkBytes    = 64
@@ -56,7 +58,12 @@ func (s Signature) GetSize() int { return 8 * len(s.chunks) }
 
 // MeasureSimilarity returns the content that two files share, as a percentage of the larger one.
 func (s Signature) MeasureSimilarity(other Signature) int {
-	return 100 * s.countSharedBytes(other) / max(s.fileBytes, other.fileBytes, 1)
+	return s.MeasureScore(other) / ScorePerPercent
+}
+
+// MeasureScore is MeasureSimilarity on the finer scale by which Git orders pairs.
+func (s Signature) MeasureScore(other Signature) int {
+	return 100 * ScorePerPercent * s.countSharedBytes(other) / max(s.fileBytes, other.fileBytes, 1)
 }
 
 // MeasureMinSimilarity is a lower bound of MeasureSimilarity for the versions of Git that ignore an unterminated last chunk.

@@ -7,7 +7,6 @@ import (
 
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/support/quota"
 )
 
 const (
@@ -23,14 +22,19 @@ func (m *treeMerge) mergeBlobs(path string, nodes [3]diff.Node) (id object.ID, c
 		return id, "changed on both sides, and .gitattributes sets how it is merged", err
 	}
 	var contents [3][]byte
+	isComparable := true
 	for version, node := range nodes {
 		content, isRead, err := m.readSmallObject(node.ID)
-		if !isRead || !diff.IsComparable(content) {
+		isComparable = isComparable && isRead && diff.IsComparable(content)
+		if !isComparable && (!m.prefersOurs || diff.IsBinary(content) || err != nil) {
 			return id, conflictNotText, err
 		}
 		contents[version] = content
 	}
-	merged, conflict, err := mergeTexts(m.store.GetAccount(), contents, m.prefersOurs)
+	if !isComparable { // Git can merge a large text, so the result may have their change.
+		return nodes[theirs].ID, "", nil
+	}
+	merged, conflict, err := m.mergeTexts(contents)
 	if conflict != "" || err != nil {
 		return id, conflict, err
 	}
@@ -40,7 +44,8 @@ func (m *treeMerge) mergeBlobs(path string, nodes [3]diff.Node) (id object.ID, c
 
 // mergeTexts accepts a result only if it is the same with the histogram algorithm, which `git merge`
 // uses, and with Myers' algorithm, which libgit2 and `git merge-file` use.
-func mergeTexts(account *quota.Account, contents [3][]byte, prefersOurs bool) (merged []byte, conflict string, err error) {
+func (m *treeMerge) mergeTexts(contents [3][]byte) (merged []byte, conflict string, err error) {
+	account := m.store.GetAccount()
 	chargedBytes, err := diff.ChargeTexts(account, contents[:]...)
 	if err != nil {
 		return nil, "", err
@@ -52,11 +57,11 @@ func mergeTexts(account *quota.Account, contents [3][]byte, prefersOurs bool) (m
 	if !oursMatchesGit || !theirsMatchesGit {
 		return nil, conflictAmbiguous, cmp.Or(oursErr, theirsErr)
 	}
-	merged, isClean := combineHunks(texts, ourHunks, theirHunks, prefersOurs)
+	merged, isClean := m.combineHunks(texts, ourHunks, theirHunks)
 	if !isClean {
 		return nil, conflictLines, nil
 	}
-	if prefersOurs {
+	if m.prefersOurs {
 		return merged, "", nil
 	}
 	ourMinimal, oursErr := diff.MinimizeHunks(account, texts[base], texts[ours], ourHunks)
@@ -65,7 +70,7 @@ func mergeTexts(account *quota.Account, contents [3][]byte, prefersOurs bool) (m
 	if err != nil || slices.Equal(ourMinimal, ourHunks) && slices.Equal(theirMinimal, theirHunks) {
 		return merged, "", err
 	}
-	if second, isClean := combineHunks(texts, ourMinimal, theirMinimal, false); !isClean || !bytes.Equal(second, merged) {
+	if second, isClean := m.combineHunks(texts, ourMinimal, theirMinimal); !isClean || !bytes.Equal(second, merged) {
 		return nil, conflictAmbiguous, nil
 	}
 	return merged, "", nil
@@ -89,8 +94,8 @@ func (c *hunkCursor) consumeHunk(end *int) bool {
 }
 
 // combineHunks applies the hunks of both sides to the base. As in Git, hunks that overlap or touch
-// conflict unless they give the same lines, or prefersOurs selects ours.
-func combineHunks(texts []*diff.Text, ourHunks, theirHunks []diff.Hunk, prefersOurs bool) (merged []byte, isClean bool) {
+// conflict unless they give the same lines, or m.prefersOurs or m.acceptsAppliedHunks selects ours.
+func (m *treeMerge) combineHunks(texts []*diff.Text, ourHunks, theirHunks []diff.Hunk) (merged []byte, isClean bool) {
 	ourCursor, theirCursor := hunkCursor{hunks: ourHunks}, hunkCursor{hunks: theirHunks}
 	end := 0
 	for len(ourCursor.hunks)+len(theirCursor.hunks) > 0 {
@@ -110,11 +115,37 @@ func combineHunks(texts []*diff.Text, ourHunks, theirHunks []diff.Hunk, prefersO
 		switch {
 		case len(ourCursor.hunks) == len(ourPrevious.hunks):
 			merged = append(merged, theirLines...)
-		case prefersOurs || len(theirCursor.hunks) == len(theirPrevious.hunks) || bytes.Equal(ourLines, theirLines):
+		case m.prefersOurs || len(theirCursor.hunks) == len(theirPrevious.hunks) || bytes.Equal(ourLines, theirLines):
+			merged = append(merged, ourLines...)
+		case m.acceptsAppliedHunks && len(theirCursor.hunks)+1 == len(theirPrevious.hunks) && hasAppliedHunk(texts, theirPrevious.hunks[0], ourLines, theirLines):
 			merged = append(merged, ourLines...)
 		default:
 			return nil, false
 		}
 	}
 	return append(merged, texts[base].GetLines(end, texts[base].Len())...), true
+}
+
+// hasAppliedHunk reports whether ourLines have hunk, which is their only change in a conflicting region. They must have its
+// new lines and none of its old ones. If it has no new lines, they must not outnumber theirLines, or an old one may only be edited.
+func hasAppliedHunk(texts []*diff.Text, hunk diff.Hunk, ourLines, theirLines []byte) bool {
+	newLines := texts[theirs].GetLines(hunk.NewStart, hunk.NewEnd)
+	if !bytes.HasPrefix(ourLines, newLines) && !bytes.Contains(ourLines, append([]byte("\n"), newLines...)) {
+		return false
+	}
+	excessCounts, totalExcess := map[string]int{}, 0
+	countLines := func(content []byte, sign int) {
+		for line := range bytes.Lines(content) {
+			excessCounts[string(bytes.TrimSpace(line))] += sign
+			totalExcess += sign
+		}
+	}
+	countLines(ourLines, 1)
+	countLines(theirLines, -1)
+	for line := range bytes.Lines(texts[base].GetLines(hunk.OldStart, hunk.OldEnd)) {
+		if excessCounts[string(bytes.TrimSpace(line))] > 0 {
+			return false
+		}
+	}
+	return len(newLines) > 0 || totalExcess <= 0
 }

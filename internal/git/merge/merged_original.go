@@ -32,6 +32,8 @@ type mergeCheck struct {
 type landedCopy struct {
 	commit        odb.Location
 	originalIndex int
+	// isSibling is set if that original is itself a copy, which only shares an origin with commit. Its ancestors need not have landed.
+	isSibling bool
 }
 
 // checkMergedOriginals runs a mergeCheck.
@@ -73,16 +75,22 @@ func (w *Workspace) checkMergedOriginals(filter *CopyFilter, added []odb.Locatio
 }
 
 func (c *mergeCheck) findCopies(filter *CopyFilter) error {
-	indexes := map[object.ID]int{}
+	indexes := map[object.ID][]int{}
 	for index, commit := range c.added {
-		indexes[c.store.GetID(commit)] = index
+		identity, err := c.readIdentity(commit)
+		if err != nil {
+			return err
+		}
+		for _, id := range append(identity.origins, c.store.GetID(commit)) {
+			indexes[id] = append(indexes[id], index)
+		}
 	}
 	err := c.visitMatchingCopies(filter, c.added, c.tip, c.tip, func(landed odb.Location, identity commitIdentity, _ []odb.Location) (bool, error) {
 		for _, origin := range identity.origins {
-			if index, found := indexes[origin]; found {
-				c.copies = append(c.copies, landedCopy{landed, index})
-				delete(indexes, origin)
+			for _, index := range indexes[origin] {
+				c.copies = append(c.copies, landedCopy{landed, index, origin != c.store.GetID(c.added[index])})
 			}
+			delete(indexes, origin)
 		}
 		return true, nil
 	})
@@ -136,8 +144,14 @@ func (c *mergeCheck) checkParents(local, upstream odb.Location) error {
 			continue
 		}
 		original := c.added[landed.originalIndex]
-		mergedOriginals = append(mergedOriginals, original)
+		if !landed.isSibling {
+			mergedOriginals = append(mergedOriginals, original)
+		}
 		mayRestore, err := c.mayRestorePartialChange(landed, upstream)
+		if landed.isSibling && (mayRestore || isRefusal(err)) {
+			return newRefusal("merged commit %.12s possibly reapplies %.12s, which has landed and was undone; rebase and drop it",
+				c.store.GetID(original), c.store.GetID(landed.commit))
+		}
 		if mayRestore || isRefusal(err) {
 			return newRefusal("the merge of %.12s possibly reapplies a change that has landed and was undone; rebase and drop the commits up to it, which have landed",
 				c.store.GetID(original))
@@ -169,7 +183,7 @@ func (c *mergeCheck) restoresWholeChange(landed landedCopy, upstream odb.Locatio
 // whatever this changes was undone. The result is false if the tip has that change again, or the author has provably removed it.
 func (c *mergeCheck) mayRestorePartialChange(landed landedCopy, upstream odb.Location) (bool, error) {
 	original, upstreamTree := c.added[landed.originalIndex], c.getTreeID(upstream)
-	bases, err := c.newWalker().FindMergeBases(upstream, original)
+	bases, err := c.findTrialBases(landed, upstream)
 	if err != nil {
 		return false, err
 	}
@@ -184,6 +198,8 @@ func (c *mergeCheck) mayRestorePartialChange(landed landedCopy, upstream odb.Loc
 		return false, err
 	}
 	return c.testDescendants(landed, func(later odb.Location) (bool, error) {
+		// An earlier commit without the change exempts all later ones, so it needs a clean merge.
+		trial.acceptsAppliedHunks = later == c.added[0]
 		isRemoved, err := trial.containsChange(restoredTree, upstreamTree, later)
 		if isRefusal(err) {
 			return true, nil
@@ -192,11 +208,20 @@ func (c *mergeCheck) mayRestorePartialChange(landed landedCopy, upstream odb.Loc
 	})
 }
 
+// findTrialBases returns the bases of a merge into upstream that takes only landed changes from the original of landed.
+func (c *mergeCheck) findTrialBases(landed landedCopy, upstream odb.Location) ([]odb.Location, error) {
+	if landed.isSibling {
+		return c.newWalker().AppendParents(nil, c.added[landed.originalIndex])
+	}
+	return c.newWalker().FindMergeBases(upstream, c.added[landed.originalIndex])
+}
+
 // containsChange reports whether merging the change from oldTree to newTree into commit changes nothing.
 func (w *Workspace) containsChange(oldTree, newTree object.ID, commit odb.Location) (bool, error) {
 	trial := NewWorkspace(w.ctx, w.store)
 	defer trial.Release()
 	maps.Copy(trial.created, w.created)
+	trial.acceptsAppliedHunks = w.acceptsAppliedHunks
 	tree, err := trial.MergeTrees(oldTree, w.getTreeID(commit), newTree)
 	return tree == w.getTreeID(commit), err
 }

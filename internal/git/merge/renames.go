@@ -81,11 +81,20 @@ func (m *treeMerge) addEditedSource(path string, nodes [3]diff.Node) error {
 }
 
 // followRename records to which path side has renamed the file of edit. Unless Git certainly finds that rename, it adds a conflict.
+// With m.prefersOurs, it suffices that the two files are most similar to each other.
 func (m *treeMerge) followRename(side int, edit diff.Change, deleted, added []diff.Change) error {
 	target, isUnique, err := m.findRenameTarget(edit, deleted, added)
 	isCertain := false
 	if isUnique && err == nil {
 		isCertain, err = m.isCertainlySimilar(edit.Old, target.New)
+	}
+	if !isCertain && m.prefersOurs && err == nil {
+		target, err = m.findBestMatch(edit, added)
+		if target.Path != "" && err == nil {
+			var source diff.Change
+			source, err = m.findBestMatch(target, deleted)
+			isCertain = source.Path == edit.Path
+		}
 	}
 	if !isCertain {
 		m.addConflict(edit.Path, "changed on one side, and deleted or ambiguously renamed on the other")
@@ -167,6 +176,27 @@ func (m *treeMerge) findSimilarFiles(file diff.Change, candidates []diff.Change)
 		}
 	}
 	return similar, nil
+}
+
+// findBestMatch returns the most similar of candidates that Git may pair with file, or the zero value.
+func (m *treeMerge) findBestMatch(file diff.Change, candidates []diff.Change) (match diff.Change, err error) {
+	node, maxScore := cmp.Or(file.Old, file.New), -1
+	for _, candidate := range candidates {
+		other := cmp.Or(candidate.Old, candidate.New)
+		if other.ID == node.ID {
+			return candidate, nil
+		}
+		isSimilar, err := m.mayBeSimilar(node, other)
+		if err := cmp.Or(err, m.chargeRenameCheck(0, pairWorkBytes)); err != nil {
+			return diff.Change{}, err
+		}
+		if isSimilar {
+			if score := m.renames.signatures[node.ID].MeasureScore(m.renames.signatures[other.ID]); score > maxScore {
+				match, maxScore = candidate, score
+			}
+		}
+	}
+	return match, nil
 }
 
 func (m *treeMerge) mayBeSimilar(first, second diff.Node) (bool, error) {

@@ -59,6 +59,8 @@ type Workspace struct {
 	// prefersOurs resolves conflicting lines and files to our version, and ignores merge attributes.
 	// The result may differ from that of Git, so it must not be stored.
 	prefersOurs bool
+	// acceptsAppliedHunks resolves conflicting lines to our version if that has their hunks. The result must not be stored either.
+	acceptsAppliedHunks bool
 
 	ctx                     context.Context
 	store                   *odb.Store

@@ -47,8 +47,8 @@ type advertisementEncoder struct {
 
 func (e *advertisementEncoder) appendRef(ref *model.Ref) {
 	name := ref.Name
-	if e.fetchedRefs != nil && isOverlongRefName(name) {
-		name = findAlias(e.fetchedRefs, name)
+	if e.fetchedRefs != nil {
+		name = GetFetchedName(e.fetchedRefs, name)
 	}
 	e.appendLine(ref.ID, name, "")
 	if e.peelsTags && !ref.Peeled.IsZero() {
@@ -110,7 +110,7 @@ func AppendUploadPackAdvertisement(buffer []byte, format object.Format, defaultB
 func newUploadPackEncoder(buffer []byte, format object.Format, head model.Ref, refs Refs, lineCount int) advertisementEncoder {
 	encoder := advertisementEncoder{
 		buffer: appendServiceHeader(buffer, UploadPackService, lineCount),
-		format: format, capabilities: uploadPackCapabilities, headTarget: head.Name, peelsTags: true, fetchedRefs: refs,
+		format: format, capabilities: uploadPackCapabilities, headTarget: GetFetchedName(refs, head.Name), peelsTags: true, fetchedRefs: refs,
 	}
 	if head.Name != "" {
 		encoder.appendLine(head.ID, "HEAD", "")

@@ -52,3 +52,11 @@ func findAlias(refs Refs, name string) string {
 		}
 	}
 }
+
+// GetFetchedName returns the name under which a clone gets the ref name of refs.
+func GetFetchedName(refs Refs, name string) string {
+	if isOverlongRefName(name) {
+		return findAlias(refs, name)
+	}
+	return name
+}

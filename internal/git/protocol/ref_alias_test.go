@@ -41,3 +41,13 @@ func TestAdvertisements_haveAliasesOnlyForFetches(t *testing.T) {
 	require.NoError(t, WriteReceivePackAdvertisement(&push, object.SHA1, slices.Values(list.Refs), nil, ReceivePackOptions{}))
 	require.Contains(t, push.String(), name)
 }
+
+func TestFetches_nameTheAliasOfTheDefaultBranch(t *testing.T) {
+	branch := strings.Repeat("x", 251)
+	refs := SortedRefs{{Name: BranchPrefix + branch}}
+	alias := findAlias(refs, refs[0].Name)
+	require.Contains(t, string(AppendUploadPackAdvertisement(nil, object.SHA1, branch, &model.RefList{Refs: refs})), "symref=HEAD:"+alias)
+	var listing bytes.Buffer
+	require.NoError(t, NewRefListing(&UploadRequest{Symrefs: true}, refs, branch).WriteChunks(&listing))
+	require.Contains(t, listing.String(), "symref-target:"+alias)
+}

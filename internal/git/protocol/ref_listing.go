@@ -67,10 +67,10 @@ func (l RefListing) AppendTo(buffer []byte, afterRef func(buffer []byte) ([]byte
 }
 
 func (l RefListing) getListedName(name string) string {
-	if _, isRequested := slices.BinarySearch(l.overlongNames, name); isRequested || !isOverlongRefName(name) {
+	if _, isRequested := slices.BinarySearch(l.overlongNames, name); isRequested {
 		return name
 	}
-	return findAlias(l.refs, name)
+	return GetFetchedName(l.refs, name)
 }
 
 // WriteChunks sends a long listing.
@@ -90,7 +90,7 @@ func (l RefListing) appendHead(buffer []byte) []byte {
 	}
 	switch {
 	case exists:
-		return l.appendRef(buffer, &model.Ref{Name: "HEAD", ID: branch.ID}, target)
+		return l.appendRef(buffer, &model.Ref{Name: "HEAD", ID: branch.ID}, l.getListedName(target))
 	case l.request.Unborn && l.request.Symrefs:
 		return l.appendRef(buffer, &model.Ref{Name: "HEAD"}, target)
 	}

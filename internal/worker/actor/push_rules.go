@@ -32,6 +32,7 @@ const (
 	reasonMissingObject  = protocol.MissingObjectReason
 	reasonObjectFormat   = "object id is not in the repository's object format"
 	reasonNotCommit      = "a branch must point to a commit"
+	reasonAliasRename    = "this would replace an overlong ref by its alias; choose another name, or delete the ref in a separate push"
 )
 
 // checkCommands applies the rules that need no objects.
@@ -48,6 +49,25 @@ func (p *push) checkCommands() {
 			p.rejectUpdate(index, reasonDuplicate)
 		} else {
 			p.rejectUpdate(index, p.checkCommand(update))
+		}
+	}
+	p.checkAliasRenames(nameCounts)
+}
+
+// checkAliasRenames rejects the deletion of an overlong ref together with the creation of its alias,
+// which `git push --mirror` sends from an unchanged clone. nameCounts has the updates of each name.
+func (p *push) checkAliasRenames(nameCounts map[string]int) {
+	isRenamed := map[string]bool{}
+	for _, update := range p.mutation.Updates {
+		if update.New.IsZero() && !update.Old.IsZero() {
+			if alias := protocol.GetFetchedName(p.effectBuilder.refs, update.Name); alias != update.Name && nameCounts[alias] > 0 {
+				isRenamed[update.Name], isRenamed[alias] = true, true
+			}
+		}
+	}
+	for index, update := range p.iterateRemaining {
+		if isRenamed[update.Name] {
+			p.rejectUpdate(index, reasonAliasRename)
 		}
 	}
 }

@@ -173,7 +173,8 @@ func (c *comparison) pairSimilarFiles(groups []*[2][]*renameCandidate, minPercen
 	}
 	type scoredPair struct {
 		source, target *renameCandidate
-		similarity     int
+		// nameScore is 1 for equal base names, which breaks a tie of score.
+		score, nameScore int
 	}
 	var pairs []scoredPair
 	for _, group := range groups {
@@ -185,16 +186,20 @@ func (c *comparison) pairSimilarFiles(groups []*[2][]*renameCandidate, minPercen
 				if 100*min(source.size, target.size) < diff.RenamePercent*max(source.size, target.size) {
 					continue
 				}
-				if similarity := source.signature.MeasureSimilarity(target.signature); similarity >= minPercent {
-					pairs = append(pairs, scoredPair{source, target, similarity})
+				if score := source.signature.MeasureScore(target.signature); score >= minPercent*diff.ScorePerPercent {
+					pair := scoredPair{source: source, target: target, score: score}
+					if path.Base(source.Path) == path.Base(target.Path) {
+						pair.nameScore = 1
+					}
+					pairs = append(pairs, pair)
 				}
 			}
 		}
 	}
-	slices.SortStableFunc(pairs, func(a, b scoredPair) int { return b.similarity - a.similarity })
+	slices.SortStableFunc(pairs, func(a, b scoredPair) int { return cmp.Or(b.score-a.score, b.nameScore-a.nameScore) })
 	for _, pair := range pairs {
 		if !c.isRenamed(pair.source) && !c.isRenamed(pair.target) {
-			c.addRename(pair.source, pair.target, pair.similarity)
+			c.addRename(pair.source, pair.target, pair.score/diff.ScorePerPercent)
 		}
 	}
 	return nil
