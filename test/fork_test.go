@@ -205,6 +205,14 @@ func TestFork_ofDeepChainDoesNotWaitForTheCopyOfALargePack(t *testing.T) {
 	}
 	require.InDelta(t, (actorapi.MaxAncestors+1)*levelBytes, parent.SizeBytes, 2*levelBytes, "the last parent copies only the layers after the large one")
 	requireCompleteClone(t, node.GetRemote(name), head)
+
+	head = source.CommitFile("update", testcluster.GenerateBytes(100, 200<<10))
+	source.RunGit("push", node.GetRemote("chain/parent"), "main")
+	node.Call(http.MethodPost, "/v1/repos/chain/fork/merges", api.MergeRequest{SourceRepo: "chain/parent", SourceRef: "main", Strategy: "fast_forward"}, nil)
+	var updated api.Repository
+	node.Call(http.MethodGet, "/v1/repos/chain/fork", nil, &updated)
+	require.Less(t, updated.SizeBytes, int64(2*levelBytes), "a merge from the parent copies nothing")
+	requireCompleteClone(t, node.GetRemote("chain/fork"), head)
 }
 
 func TestFork_deletionAndExpiryFreeDisk(t *testing.T) {

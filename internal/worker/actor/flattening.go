@@ -31,10 +31,14 @@ func planFlattening(ancestors []*layer.Layer) (keptCount int, isDue bool) {
 		return housekeeping.CountKeptAncestors(ancestors), true
 	}
 	skippedCount := countSkippedAncestors(ancestors)
-	if len(ancestors)-skippedCount <= actorapi.MaxAncestors {
+	if !isLineageTooLong(ancestors) {
 		return len(ancestors), false
 	}
 	return skippedCount + housekeeping.CountKeptAncestors(ancestors[skippedCount:]), true
+}
+
+func isLineageTooLong(ancestors []*layer.Layer) bool {
+	return len(ancestors)-countSkippedAncestors(ancestors) > actorapi.MaxAncestors
 }
 
 // countSkippedAncestors returns the index of the layer that a flattening treats as the first: the newest

@@ -42,12 +42,12 @@ func (d *effectBuilder) loadUpdatedVersion(ctx context.Context, mutation *actora
 		Ancestors:       slices.Concat(parent.Ancestors, old.Ancestors[old.RestrictedCount:]),
 		RestrictedCount: len(parent.Ancestors), Root: &source, TagList: old.TagList,
 	}
-	// No flattening can be in progress for such lineages.
-	if max(len(old.Ancestors), len(lineage.Ancestors)) > actorapi.MaxAncestors {
+	// A flattening can be in progress for a lineage that is too long.
+	if isLineageTooLong(d.inherited.layers) || len(lineage.Ancestors) > maxSkippedAncestors+actorapi.MaxAncestors {
 		return nil, nil
 	}
 	inherited, err := d.host.loadInheritance(ctx, d.state.Format, lineage)
-	if err != nil {
+	if err != nil || isLineageTooLong(inherited.layers) {
 		return nil, err
 	}
 	updated, err := d.host.buildVersion(ctx, inherited, d.base)
