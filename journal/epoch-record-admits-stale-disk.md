@@ -18,6 +18,6 @@ Two ways of spreading the record went with it:
 - A starting node asked 16 members for their maps. Those connections made `TestSlowSeedsServeBoundedHandshakes` exceed 20,000 descriptors on a loaded machine.
 - The placement leader fetched the later map of a node that reported to it, even that of a lost history, and then froze on it.
 
-The cached map of a lost history also spread at a restart, which has [its own fix](map-of-lost-recovery.md).
+The cached map of a lost history still spreads at a restart. [Replacing it](map-of-lost-recovery.md) was the fourth failed fix: it also **lost pushes**, and was undone.
 
 A further attempt has to tell a lost history from one whose holders are down. Only the operator knows that, so a recovery would have to withdraw the record explicitly.

@@ -4,12 +4,9 @@
 - **Symptom:** The survivor of a `force-recover` was lost, and the older disks served again. A node returned with the map of that recovery, which spread at the next restart.
   Moved shards answered 503, no node joined, and no replica was replaced. `remove --accept-data-loss` of the survivor failed for the same reason.
 - **Cause:** Nodes compare only the versions of maps. A leader [does not continue a map of a later epoch](placement-update-of-dropped-history.md#the-ignored-update-froze-the-map), and nothing ended that refusal.
-- **Fix:** The leader repeats its committed map in an epoch above the lost one, once it has evidence of the loss. Each holder of shard 0 in the lost map must
-  follow this leader, answer that it has no data of the shard, or be absent and removed. No member that answers may have a newer map. A forced removal counts before it commits.
-  To find such a map, and to deliver its replacement, the leader calls members that send no report or report a newer map.
-  Unlike the [earlier attempts](epoch-record-admits-stale-disk.md), this changes no rule of Raft.
-- **Rejected:** Replacing every later map. Two dropped disks could then redirect a recovered cluster to their history.
-- **Cost:** One call of the leader every 1.2 s while a member sends no report.
-- **Open:** The map stays while one of those holders is absent and not removed, because only the operator knows that it is lost.
-  `TestService_discardsTheCachedMapOfALostRecoveryWhoseHolderIsAbsent` is the expected failure.
-- **Tests:** `TestService_discardsTheCachedMapOfALostRecovery`, `TestService_ForceRemoveNode_removesTheLostSurvivorOfARecovery`, `TestService_CheckHistoryLost_failsWhileANodeMayHaveTheHistory`.
+- **Attempt, undone:** In 07f518d and 0ed59c7 the leader repeated its committed map in an epoch above the lost one. Each holder of shard 0 in the lost map had to
+  follow this leader, have no data of the shard, or be absent and removed.
+- **Why it failed:** A cached map can be outdated, and the first one of a recovery names the old holders. An independent model-run test moved the recovered history to new nodes and started those 15 s late.
+  The dropped history then superseded the intact one in 4 of 4 runs, and lost acknowledged pushes in 3. That is worse than the 503. No release had it.
+- **Open:** No map proves that its history has no later holders. Only the operator can know that.
+- **Tests:** `TestService_discardsTheCachedMapOfALostRecovery` is the expected failure. `TestService_doesNotSupersedeARecoveredHistoryFromItsOutdatedMap` fails with the attempt.

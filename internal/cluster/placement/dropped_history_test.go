@@ -12,83 +12,32 @@ import (
 	"gitfleet/internal/model"
 )
 
-var absentSurvivor = plan.Identity{Name: "survivor"}
-
-// cacheRecoveredMap gives s the map of a forced recovery after which only survivor holds the system shard.
-func cacheRecoveredMap(s *Service, survivor plan.Identity) *plan.Map {
-	m, node := s.getMap().Map, plan.NewNode(survivor)
-	m = m.Apply(m.NewEpoch())
-	m = m.Apply(m.NewUpdate([]plan.Node{node}, []plan.Shard{{Replicas: []model.NodeID{node.ID}}}))
-	s.Receiver.applyUpdate(m.GetChanges(0))
-	return m
-}
-
-// waitForCommittedMap precedes cacheRecoveredMap, because a leader copies any cached map into an empty log.
-func waitForCommittedMap(t *testing.T, s *Service) {
-	require.Eventually(t, func() bool { return s.Receiver.machine.Load().current.Load().Version > 0 }, time.Minute, 10*time.Millisecond)
-}
-
-// startWithSpareNodes returns the placement leader, and two members without a replica of the system shard.
-func startWithSpareNodes(t *testing.T) (leader *Service, spares []*Service) {
-	services, client := startEmptyNodes(t, plan.ReplicationFactor+2, false)
-	_, err := client.Initialize(newTestContext(t, time.Minute), 1)
-	require.NoError(t, err)
-	replicas := services[0].Directory.GetReplicas(model.SystemShard)
-	leader = services[slices.IndexFunc(services, func(s *Service) bool { return s.self == replicas[0] })]
-	require.Eventually(t, func() bool {
-		_, _, err := leader.getLedGroup(model.SystemShard)
-		return err == nil
-	}, time.Minute, 10*time.Millisecond)
-	waitForCommittedMap(t, leader)
-	return leader, slices.DeleteFunc(services, func(s *Service) bool { return slices.Contains(replicas, s.self) })
-}
-
-// The only survivor of that recovery runs without its data, so the running history of shard 0 is the only one.
-func TestService_discardsTheCachedMapOfALostRecovery(t *testing.T) {
-	t.Parallel()
-	leader, spares := startWithSpareNodes(t)
-	expectedReplicas := leader.Directory.GetReplicas(model.SystemShard)
-	for _, s := range []*Service{spares[1], leader} {
-		lost := cacheRecoveredMap(s, spares[0].Identity)
-		require.Eventually(t, func() bool { return lost.PrecedesEpochOf(s.getMap().Version) }, time.Minute, 10*time.Millisecond)
-		require.ElementsMatch(t, expectedReplicas, s.Directory.GetReplicas(model.SystemShard))
+// cacheRecoveredMap gives services the first map of a forced recovery, whose holders are unchanged.
+func cacheRecoveredMap(t *testing.T, services ...*Service) *plan.Map {
+	// A leader copies any cached map into an empty log.
+	hasEmptyLog := func(s *Service) bool { return s.Receiver.machine.Load().current.Load().Version == 0 }
+	require.Eventually(t, func() bool { return !slices.ContainsFunc(services, hasEmptyLog) }, time.Minute, 10*time.Millisecond)
+	cached := services[0].getMap()
+	recovered := cached.Apply(cached.NewEpoch())
+	for _, s := range services {
+		s.Receiver.applyUpdate(recovered.GetChanges(0))
 	}
+	return recovered
 }
 
-func TestService_ForceRemoveNode_removesTheLostSurvivorOfARecovery(t *testing.T) {
+// The recovered history has moved to an absent node that the cached map does not name.
+func TestService_doesNotSupersedeARecoveredHistoryFromItsOutdatedMap(t *testing.T) {
 	t.Parallel()
 	services := startSystemShard(t)
-	waitForCommittedMap(t, services[0])
-	for _, s := range services {
-		require.NoError(t, s.Close())
-	}
-	lost := cacheRecoveredMap(services[0], absentSurvivor)
-	for _, s := range services {
-		s.Receiver.applyUpdate(lost.GetChanges(0))
-	}
-	require.Eventually(t, func() bool {
-		return slices.ContainsFunc(services, func(s *Service) bool {
-			_, err := s.handleRemoveNode(t.Context(), &nodeRequest{Name: absentSurvivor.Name, AcceptsDataLoss: true})
-			return err == nil
-		})
-	}, time.Minute, 10*time.Millisecond)
-}
+	outdated := cacheRecoveredMap(t, services...)
+	holder := plan.NewNode(plan.Identity{Name: "added"})
+	current := outdated.Apply(outdated.NewUpdate([]plan.Node{holder}, []plan.Shard{{Replicas: []model.NodeID{holder.ID}}}))
+	hasLaterEpoch := func(s *Service) bool { return s.getMap().CountEpochs() > current.CountEpochs() }
+	require.Never(t, func() bool { return slices.ContainsFunc(services, hasLaterEpoch) }, 4*time.Second, 10*time.Millisecond)
 
-func TestService_CheckHistoryLost_failsWhileANodeMayHaveTheHistory(t *testing.T) {
-	t.Parallel()
-	leader, spares := startWithSpareNodes(t)
-	checkHolder := func(holder plan.Identity, version uint64, isExempted bool, followers ...model.NodeID) error {
-		m, node := leader.getMap().Map, plan.NewNode(holder)
-		m = m.Apply(m.NewUpdate([]plan.Node{node}, []plan.Shard{{Replicas: []model.NodeID{node.ID}}}))
-		m.Version = version
-		return leader.checkHistoryLost(t.Context(), m, 0, followers, func(model.NodeID) bool { return isExempted })
-	}
-	version := leader.getMap().NewEpoch().Version
-	require.Error(t, checkHolder(absentSurvivor, version, false), "the holder is down")
-	require.NoError(t, checkHolder(absentSurvivor, version, true))
-	require.Error(t, checkHolder(leader.Identity, version, true), "the holder has another log")
-	require.NoError(t, checkHolder(leader.Identity, version, false, leader.self))
-	require.Error(t, checkHolder(spares[0].Identity, 0, false), "a member has a newer map")
+	last := services[len(services)-1]
+	last.Receiver.applyUpdate(current.GetChanges(0))
+	require.Equal(t, []model.NodeID{holder.ID}, last.Directory.GetReplicas(model.SystemShard))
 }
 
 func TestService_UpdateMap_doesNotContinueARecoveredMapFromADroppedLog(t *testing.T) {
@@ -102,7 +51,7 @@ func TestService_UpdateMap_doesNotContinueARecoveredMapFromADroppedLog(t *testin
 	}
 	require.NoError(t, retryTransientErrors(ctx, func(context.Context) error { return commitUpdate() }))
 
-	cacheRecoveredMap(s, absentSurvivor) // A node that knows the survivor's map has sent it.
+	s.Receiver.applyUpdate(s.getMap().NewEpoch()) // A node that knows the survivor's map has sent it.
 	recoveredVersion := s.getMap().Version
 	require.ErrorContains(t, commitUpdate(), "a forced recovery has dropped the history")
 	require.Equal(t, recoveredVersion, s.getMap().Version)

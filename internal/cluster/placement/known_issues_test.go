@@ -28,13 +28,12 @@ func TestService_ConfirmKeys_succeedsInHalfOfTheNodesWithoutTheSystemShard(t *te
 	require.ErrorContains(t, err, "reaches too few other nodes")
 }
 
-// The survivor is lost, but has been neither removed nor started on an empty disk.
-func TestService_discardsTheCachedMapOfALostRecoveryWhoseHolderIsAbsent(t *testing.T) {
+// The only survivor of that recovery is lost, so the running history of shard 0 is the only one.
+func TestService_discardsTheCachedMapOfALostRecovery(t *testing.T) {
 	t.Parallel()
 	s := startSystemShard(t)[0]
-	waitForCommittedMap(t, s)
-	lost := cacheRecoveredMap(s, absentSurvivor)
-	knownbug.ExpectFailure(t, "the map of a lost recovery stays while its holder is absent", func(t require.TestingT) {
-		require.Eventually(t, func() bool { return lost.PrecedesEpochOf(s.getMap().Version) }, 5*time.Second, 10*time.Millisecond)
+	cacheRecoveredMap(t, s)
+	knownbug.ExpectFailure(t, "the map of a lost recovery replaces the current one", func(t require.TestingT) {
+		require.Eventually(t, func() bool { return s.getMap().CountEpochs() == 0 }, 5*time.Second, 10*time.Millisecond)
 	})
 }

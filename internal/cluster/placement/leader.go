@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
@@ -32,8 +31,6 @@ type leaderState struct {
 	balancedVersion atomic.Uint64
 	// isForced is set from the operator's order to continue this node's log until that has the cached map.
 	isForced atomic.Bool
-	// exemptions maps the model.NodeID of each forced removal to the version of the cached map at that time.
-	exemptions sync.Map
 }
 
 type receivedReport struct {
@@ -104,15 +101,29 @@ func (s *Service) updateMap(build func(current *plan.Map, term uint64) (*plan.Up
 	if err != nil {
 		return err
 	}
+	proposeUpdate := func(update *plan.Update) error {
+		if update == nil {
+			return nil
+		}
+		entry, err := update.MarshalMsg([]byte{byte(update.ClusterVersion.Normalize())})
+		if err != nil {
+			return err
+		}
+		isApplied, err := group.Propose(term, entry)
+		if err == nil && isApplied != true {
+			return status.Errorf(status.Unavailable, "the placement map changed after version %d", update.BaseVersion)
+		}
+		return err
+	}
 	// The cached map is ahead of the log after initialization and after a forced recovery.
 	machine := s.Receiver.machine.Load()
 	cached, committed := s.getMap(), machine.current.Load()
 	// A dropped history must not continue the versions of the recovered one, because nodes compare only those.
-	if s.isDroppedBy(committed, cached.Map) {
+	if committed.Version > 0 && committed.CountEpochs() < cached.CountEpochs() && !s.leader.isForced.Load() {
 		return status.Errorf(status.Unavailable, "a forced recovery has dropped the history of shard 0 on node %s; "+
-			"start a survivor, or remove a lost one with --accept-data-loss, or stop the other replicas and force-recover the shard", s.Identity.Name)
+			"start a survivor, or stop the other replicas and force-recover the shard", s.Identity.Name)
 	}
-	if err := proposeUpdate(group, term, cached.GetChanges(committed.Version)); err != nil {
+	if err := proposeUpdate(cached.GetChanges(committed.Version)); err != nil {
 		return err
 	}
 	s.leader.isForced.Store(false)
@@ -120,28 +131,7 @@ func (s *Service) updateMap(build func(current *plan.Map, term uint64) (*plan.Up
 	if err != nil {
 		return err
 	}
-	return proposeUpdate(group, term, update)
-}
-
-// isDroppedBy reports whether other comes from a forced recovery that committed lacks, unless the operator has chosen this log.
-func (s *Service) isDroppedBy(committed, other *plan.Map) bool {
-	return committed.Version > 0 && committed.PrecedesEpochOf(other.Version) && !s.leader.isForced.Load()
-}
-
-// proposeUpdate accepts a nil update.
-func proposeUpdate(group *multiraft.Group, term uint64, update *plan.Update) error {
-	if update == nil {
-		return nil
-	}
-	entry, err := update.MarshalMsg([]byte{byte(update.ClusterVersion.Normalize())})
-	if err != nil {
-		return err
-	}
-	isApplied, err := group.Propose(term, entry)
-	if err == nil && isApplied != true {
-		return status.Errorf(status.Unavailable, "the placement map changed after version %d", update.BaseVersion)
-	}
-	return err
+	return proposeUpdate(update)
 }
 
 // foldReports returns the update with the registrations, liveness changes and completed

@@ -24,7 +24,6 @@ var (
 	getCheckpointMethod   = transport.NewMethod[empty, storedMap](31)
 	exemptVoterMethod     = transport.NewMethod[nodeRequest, empty](33)
 	recreateReplicaMethod = transport.NewMethod[recreateRequest, empty](34)
-	exchangeEpochsMethod  = transport.NewMethod[callerInfo, reportResponse](38)
 	// These are called on the delegates of a section, from cluster version 3.
 	forwardReportMethod = transport.NewMethod[report, reportResponse](167)
 	queryNodesMethod    = transport.NewMethod[queryRequest, queryResponse](168).WithTimeout(callTimeout)

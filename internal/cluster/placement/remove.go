@@ -148,11 +148,6 @@ func (s *Service) handleRemoveNode(ctx context.Context, request *nodeRequest) (*
 		return nil, err
 	}
 	isAnswering := s.isAnswering(ctx, model.NewNodeID(request.Name))
-	if request.AcceptsDataLoss && !isAnswering {
-		cached := s.getMap().Map
-		s.leader.exemptions.Store(model.NewNodeID(request.Name), cached.Version)
-		s.replaceLostMap(ctx, cached)
-	}
 	return s.updateNode(request.Name, func(current *plan.Map, node *plan.Node) error {
 		switch count := current.CountReplicas()[node.ID]; {
 		case count == 0 || node.Liveness != plan.Live || node.Removed:

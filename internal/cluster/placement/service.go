@@ -111,7 +111,6 @@ func Start(config Config) *Service {
 	acceptExtentLossMethod.Handle(mux, s.handleAcceptExtentLoss)
 	exemptVoterMethod.Handle(mux, s.handleExemptVoter)
 	recreateReplicaMethod.Handle(mux, s.handleRecreateReplica)
-	exchangeEpochsMethod.Handle(mux, s.handleExchangeEpochs)
 	getCheckpointMethod.Handle(mux, s.handleGetCheckpoint)
 	confirmRemovalMethod.Handle(mux, s.handleConfirmRemoval)
 	reportMethod.Handle(mux, s.handleReport)
@@ -128,7 +127,6 @@ func Start(config Config) *Service {
 	s.tasks.Go(func() { s.runLoop(ctx, s.Receiver.nodeSignal, s.runNodeRound) })
 	s.tasks.Go(func() { s.runLoop(ctx, s.leaderSignal, s.runLeaderRound) })
 	s.tasks.Go(func() { s.runKeyLeaseExtension(ctx) })
-	s.tasks.Go(func() { s.runLostMapChecks(ctx) })
 	return s
 }
 

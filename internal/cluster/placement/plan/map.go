@@ -208,18 +208,10 @@ const epochVersionBits = 32
 // CountEpochs returns the number of updates of NewEpoch in the history of m.
 func (m *Map) CountEpochs() uint64 { return m.Version >> epochVersionBits }
 
-// PrecedesEpochOf reports whether the map version belongs to a later epoch than m.
-func (m *Map) PrecedesEpochOf(version uint64) bool {
-	return m.CountEpochs() < version>>epochVersionBits
-}
-
 // NewEpoch returns an update that rewrites every record at a version above any that a lost
 // suffix of the system shard's log can have produced, so that it replaces every cached map.
-func (m *Map) NewEpoch() *Update { return m.NewEpochAfter(m.Version) }
-
-// NewEpochAfter is NewEpoch for an update that also replaces the maps of the epoch of version, which is at least m.Version.
-func (m *Map) NewEpochAfter(version uint64) *Update {
-	return m.newUpdateTo(version+1<<epochVersionBits, m.Nodes, m.Shards).AddRequests(m.Requests...).AddEpochCommits(m.EpochCommits...)
+func (m *Map) NewEpoch() *Update {
+	return m.newUpdateTo(m.Version+1<<epochVersionBits, m.Nodes, m.Shards).AddRequests(m.Requests...).AddEpochCommits(m.EpochCommits...)
 }
 
 // AddRequests makes u store requests, and returns u.
