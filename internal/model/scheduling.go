@@ -27,9 +27,14 @@ func (s *RepoState) GetKey() scheduler.Key {
 // heavy work, whose cost the forks of a repository inherit.
 func (s *RepoState) GetFamilyKey() scheduler.Key {
 	key := s.GetKey()
-	key.Family = key.Repository
-	if len(s.Lineage.Ancestors) > 0 {
-		key.Family = s.Lineage.Ancestors[0].Repo.GetKey().Repository
-	}
+	key.Family = s.GetFamilyID().GetKey().Repository
 	return key
+}
+
+// GetFamilyID returns the id of the oldest ancestor, or else s.ID.
+func (s *RepoState) GetFamilyID() RepoID {
+	if len(s.Lineage.Ancestors) > 0 {
+		return s.Lineage.Ancestors[0].Repo
+	}
+	return s.ID
 }

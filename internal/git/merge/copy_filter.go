@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -20,10 +21,20 @@ type CopyFilter struct {
 	minTime int64
 	// minGeneration is the lowest generation of a copy in words.
 	minGeneration uint32
+	// readCount is the number of commits that completed calls of addCopies have read.
+	readCount int
 }
 
 // GetSize returns the approximate memory of f in bytes.
 func (f *CopyFilter) GetSize() int64 { return int64(len(f.words)+len(f.tips)) * historyKeyBytes }
+
+// CountReadCommits returns the number of commits that were read to extend f. It is 0 for a new clone.
+func (f *CopyFilter) CountReadCommits() int { return f.readCount }
+
+// Clone returns an independent filter. It is valid in every repository, because a commit id determines its history.
+func (f *CopyFilter) Clone() CopyFilter {
+	return CopyFilter{words: maps.Clone(f.words), tips: slices.Clone(f.tips), minTime: f.minTime, minGeneration: f.minGeneration}
+}
 
 func locateFilterBits(key uint64) (wordIndex uint16, mask uint64) {
 	return uint16(key >> 48), 1<<(key&63) | 1<<(key>>6&63) | 1<<(key>>12&63) | 1<<(key>>18&63)
@@ -51,6 +62,7 @@ func (f *CopyFilter) addCopies(w *Workspace, tip odb.Location, minTime int64) er
 	if slices.Contains(added.Exclude, tip) {
 		return nil
 	}
+	previousReadCount := w.identityReadCount
 	err := w.visitCopies(&added, f.minTime, 0, func(landed odb.Location, identity commitIdentity) bool {
 		wordIndex, mask := locateFilterBits(identity.key)
 		f.words[wordIndex] |= mask
@@ -58,6 +70,7 @@ func (f *CopyFilter) addCopies(w *Workspace, tip odb.Location, minTime int64) er
 		return true
 	})
 	if err == nil {
+		f.readCount += w.identityReadCount - previousReadCount
 		f.tips = append(f.tips[max(0, len(f.tips)+1-maxFilterTips):], w.store.GetID(tip))
 	}
 	return err

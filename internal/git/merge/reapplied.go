@@ -17,6 +17,8 @@ import (
 const (
 	// maxCommitsBetweenCopies ends a search in imported history, whose length would exceed the budget of a shared worker.
 	maxCommitsBetweenCopies = 10_000
+	// minCopyTime is 2026-01-01, which precedes the first release that replays commits.
+	minCopyTime = 1_767_225_600
 	// maxClockSkewSeconds is how far the clock of an author may be ahead of that of the server.
 	maxClockSkewSeconds = 24 * 60 * 60
 	// maxComparedCopies bounds the copies with one author header and message whose changes are compared.
@@ -33,6 +35,7 @@ type commitIdentity struct {
 }
 
 func (w *Workspace) readIdentity(commit odb.Location) (commitIdentity, error) {
+	w.identityReadCount++
 	content, err := w.store.Read(commit)
 	if err != nil {
 		return commitIdentity{}, err
@@ -150,7 +153,7 @@ func (w *Workspace) visitMatchingCopies(filter *CopyFilter, commits []odb.Locati
 }
 
 // visitCopies visits the replayed commits of commits from the commit time minTime and from minGeneration on, newest first.
-// It ends if visit returns false, or after maxCommitsBetweenCopies other commits. It cannot end at
+// It ends if visit returns false, or after maxCommitsBetweenCopies commits whose times precede that of any such copy. It cannot end at
 // the first older commit, because a client may have given the child of a copy any time.
 func (w *Workspace) visitCopies(commits *revwalk.Range, minTime int64, minGeneration uint32, visit func(landed odb.Location, identity commitIdentity) bool) error {
 	remainingCount := maxCommitsBetweenCopies
@@ -158,7 +161,9 @@ func (w *Workspace) visitCopies(commits *revwalk.Range, minTime int64, minGenera
 		if remainingCount == 0 || w.store.GetCommit(commit).Generation < minGeneration {
 			return false, nil
 		}
-		remainingCount--
+		if w.store.GetCommit(commit).Time < max(minTime, minCopyTime) {
+			remainingCount--
+		}
 		if w.store.GetCommit(commit).Time < minTime {
 			return true, nil
 		}

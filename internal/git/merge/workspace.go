@@ -61,6 +61,8 @@ type Workspace struct {
 	prefersOurs bool
 	// acceptsAppliedHunks resolves conflicting lines to our version if that has their hunks. The result must not be stored either.
 	acceptsAppliedHunks bool
+	// identityReadCount is the number of calls of readIdentity.
+	identityReadCount int
 
 	ctx                     context.Context
 	store                   *odb.Store

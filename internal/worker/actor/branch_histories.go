@@ -3,9 +3,12 @@ package actor
 import (
 	"slices"
 
+	"github.com/maypok86/otter/v2"
+
 	"gitfleet/internal/git/merge"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/model"
 	"gitfleet/internal/worker/layer"
 )
 
@@ -13,7 +16,18 @@ const (
 	// An actor keeps the histories of the branches of its last landings, within both limits.
 	maxHistoryCount = 8
 	maxHistoryBytes = 10 << 20
+	// A worker keeps the copy filters of maxSharedFilterCount families, of at most 1.5 MB each,
+	// if their extension has read minSharedFilterReads commits.
+	maxSharedFilterCount = 4
+	minSharedFilterReads = 1000
 )
+
+// sharedFilterCache has the read-only filter from which the actors of a family of forks start.
+type sharedFilterCache = otter.Cache[model.RepoID, *merge.CopyFilter]
+
+func newSharedFilterCache() *sharedFilterCache {
+	return otter.Must(&otter.Options[model.RepoID, *merge.CopyFilter]{MaximumSize: maxSharedFilterCount})
+}
 
 type branchHistory struct {
 	branch  string
@@ -40,6 +54,8 @@ type branchHistories struct {
 	actor         *actor
 	committedRefs layer.Refs
 	cache         *historyCache
+	sharedFilters *sharedFilterCache
+	family        model.RepoID
 	// overlays follow the tips within the batch.
 	overlays map[string]*merge.History
 }
@@ -50,6 +66,9 @@ func (h *branchHistories) acquireCache() {
 	}
 	if h.cache == nil {
 		h.cache = new(historyCache)
+		if shared, found := h.sharedFilters.GetIfPresent(h.family); found {
+			h.cache.copies = shared.Clone()
+		}
 	}
 }
 
@@ -90,6 +109,10 @@ func (c *historyCache) useHistory(branch string) *merge.History {
 func (h *branchHistories) release() {
 	if h.cache == nil {
 		return
+	}
+	if built := h.cache.copies; built.CountReadCommits() >= minSharedFilterReads {
+		h.cache.copies = built.Clone()
+		h.sharedFilters.Set(h.family, &built)
 	}
 	kept := new(historyCache)
 	for _, entry := range h.cache.entries {

@@ -19,6 +19,8 @@ import (
 // revertedLanding describes what lies between the revert of a landing and its reapplication.
 type revertedLanding struct {
 	laterCommitCount, laterCopyCount int
+	// recentCommitCount further commits have a commit time in 2027 instead of 2023.
+	recentCommitCount int
 	// isFastForward lands the original instead of a copy.
 	isThirdCopy, isFastForward bool
 }
@@ -27,15 +29,19 @@ func TestHost_Prepare_refusesAReappliedCommitFarBehindTheTip(t *testing.T) {
 	require.False(t, landRevertedChange(t, revertedLanding{laterCommitCount: 64, laterCopyCount: 3}))
 }
 
+func TestHost_Prepare_refusesAReappliedCommitAfterManyRecentCommits(t *testing.T) {
+	require.False(t, landRevertedChange(t, revertedLanding{recentCommitCount: 10_000}))
+}
+
 func TestHost_Prepare_refusesAThirdCopyOfARevertedCopy(t *testing.T) {
 	require.False(t, landRevertedChange(t, revertedLanding{isThirdCopy: true}))
 }
 
 func TestHost_Prepare_keepsARevertOfAnOldLanding(t *testing.T) {
 	for issue, test := range map[string]revertedLanding{
-		"a reapplied commit lands again after four copies with its author header and message": {laterCopyCount: 4},
-		"a reapplied commit lands again after 10,000 commits that were not replayed":          {laterCommitCount: 10_000},
-		"a third copy made by 5c1499f is not recognized on the branch of its original":        {isThirdCopy: true, isFastForward: true},
+		"a reapplied commit lands again after four copies with its author header and message":  {laterCopyCount: 4},
+		"a reapplied commit lands again after 10,000 backdated commits that were not replayed": {laterCommitCount: 10_000},
+		"a third copy made by 5c1499f is not recognized on the branch of its original":         {isThirdCopy: true, isFastForward: true},
 	} {
 		hasLanded := landRevertedChange(t, test)
 		knownbug.ExpectFailure(t, issue, func(t require.TestingT) { require.False(t, hasLanded) })
@@ -59,6 +65,10 @@ func landRevertedChange(t *testing.T, test revertedLanding) bool {
 	for range 1 + test.laterCommitCount {
 		tip = later.AddCommitOfTree(revertedTree, tip)
 	}
+	for range test.recentCommitCount {
+		tip = later.AddObject(object.TypeCommit, fmt.Appendf(nil,
+			"tree %s\nparent %s\nauthor %s\ncommitter %[3]s\n\nRecent\n", revertedTree, tip, "Test <test@example.com> 1800000000 +0000"))
+	}
 	r.pushAccepted(newMutation(later.Encode(), model.RefUpdate{Name: mainBranch, Old: landed, New: tip}))
 	names := []string{"a", "b"}
 	for index := range test.laterCopyCount {
@@ -81,7 +91,7 @@ func landRevertedChange(t *testing.T, test revertedLanding) bool {
 }
 
 func TestHost_Prepare_boundsTheWorkOfTheFirstLandingInAFork(t *testing.T) {
-	measureLanding := func(copyCount int) (cost time.Duration) {
+	measureLandings := func(copyCount int) (costs [2]time.Duration) {
 		parent := newTestNode(t).createRepository()
 		var builder gittest.PackBuilder
 		tree := addTreeOfFiles(&builder, "a")
@@ -91,21 +101,24 @@ func TestHost_Prepare_boundsTheWorkOfTheFirstLandingInAFork(t *testing.T) {
 				"tree %s\nparent %s\nauthor %s\ncommitter %[3]s\nlanded-from %[2]s\nlanded-tree %[1]s\n\nCopy\n", tree, tip, "Test <test@example.com> 1700000000 +0000"))
 		}
 		parent.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: mainBranch, New: tip}))
-		fork := parent.fork()
-		source, data := newCommitOfFiles(tip, "a", "b")
-		request := &actorapi.PrepareRequest{
-			Repo: fork.state, Mutations: []actorapi.Mutation{newLanding(model.StrategyRebase, source, data)}, ClusterVersion: fork.node.clusterVersion,
+		for index := range costs {
+			fork := parent.fork()
+			source, data := newCommitOfFiles(tip, "a", "b")
+			request := &actorapi.PrepareRequest{
+				Repo: fork.state, Mutations: []actorapi.Mutation{newLanding(model.StrategyRebase, source, data)}, ClusterVersion: fork.node.clusterVersion,
+			}
+			fork.openView() // Loading the layers is not part of the landing.
+			require.NoError(t, fork.node.host.RunCall(t.Context(), func(ctx context.Context) error {
+				_, err := fork.node.host.Prepare(ctx, request)
+				costs[index] = quota.FromContext(ctx).EstimateMaxCost()
+				return err
+			}))
 		}
-		fork.openView() // Loading the layers is not part of the landing.
-		require.NoError(t, fork.node.host.RunCall(t.Context(), func(ctx context.Context) error {
-			_, err := fork.node.host.Prepare(ctx, request)
-			cost = quota.FromContext(ctx).EstimateMaxCost()
-			return err
-		}))
-		return cost
+		return costs
 	}
-	shortHistoryCost, longHistoryCost := measureLanding(100), measureLanding(4000)
-	knownbug.ExpectFailure(t, "the first landing in a fork reads every replayed commit of the last day", func(t require.TestingT) {
-		require.Less(t, longHistoryCost, 2*shortHistoryCost)
+	shortHistoryCosts, longHistoryCosts := measureLandings(100), measureLandings(4000)
+	require.Less(t, longHistoryCosts[1], 2*shortHistoryCosts[0], "the second fork")
+	knownbug.ExpectFailure(t, "a worker's first landing in a family of forks reads every replayed commit of the last day", func(t require.TestingT) {
+		require.Less(t, longHistoryCosts[0], 2*shortHistoryCosts[0])
 	})
 }
