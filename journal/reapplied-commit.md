@@ -24,6 +24,7 @@ The actor keeps a Bloom filter of those commits, so most landings read only the 
 
 Cost: an actor's first landing walks up to 10,000 commits beyond the last replayed one, and reads those from a day before its author time on. The filter takes at most 1.5 MB. A deliberate cherry-pick needs another message.
 Each fork pays that once. With 60,000 replayed commits in the last day, an independent model-run test measured 19 s for the slowest of 100 concurrent first landings on 4 cores, against 0.21 s before. With 10,000 commits and 38 forks it was 0.44 s against 0.04 s. A bound on the walk would let reverted changes land again.
+Forks have since come to [share the filter](first-landing-in-fork.md), and [recent commits do not end the search](reapplied-after-many-commits.md).
 
 In a third copy, 5c1499f named the two earlier copies instead of the original. A commit with two unknown origins is therefore compared with all copies on the branch, not only its ancestors (`TestHost_Prepare_refusesAThirdCopyOfARevertedCopy`). An original that landed as a fast-forward has no header and is not in the filter, so that case remains.
 

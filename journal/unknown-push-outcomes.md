@@ -25,8 +25,8 @@ One case cannot be decided. Two advertisements and two identical POSTs with one 
 A rejection would be false for the second, so the outcome stays unknown. `TestPush_loserOfAnIdenticalUpdateWithTheSameTokenIsRejected` is an expected failure.
 
 A landing whose branch is rewound between its advertisement and its POST can still get an unknown outcome: if its token has landed that commit
-before, or has updated the branch before its record began. The second case needs the source commit in the ref events, which was not built.
-`TestPush_newLandingSucceedsIfItsBranchIsRewoundMeanwhile` is an expected failure.
+before. [Other landings are decided](rewound-landing-outcome.md).
+`TestPush_repeatedLandingSucceedsIfItsBranchIsRewoundMeanwhile` is an expected failure.
 
 ## Trusting an unused advertisement
 
@@ -48,5 +48,3 @@ In each table the node receives the same bytes from one token, through a proxy t
 | `GET` | A second client begins | A dry run |
 | A rewind of the branch by another token | | |
 | The same `POST` | The second client. A rejection would have no cause | The proxy resends. Success would land it twice |
-
-A landing of another commit can be decided, but only with its source in the stored events. That change of their format remains untried.

@@ -5,4 +5,4 @@
 - **Cause:** The search for an original began at the newest advertisement, which was that of the other push. Only a [forwarded landing has a row](resent-push-after-restart.md) that outlasts the restart.
 - **Fix:** Without such a row, the search covers the token's updates of the branch in the cached history from before its record began.
 - **Test:** `TestPush_unmarkedCopyOfALandingIsNotAppliedAfterARestartAndARewind`.
-- **Cost:** A new landing of such a token gets an unknown outcome if its branch is rewound during the push. That was already so for a repository's first rewind.
+- **Cost:** A new landing of such a token got an unknown outcome if its branch was rewound during the push, until [events named their sources](rewound-landing-outcome.md).

@@ -10,7 +10,11 @@ import (
 	"gitfleet/internal/git/revwalk"
 )
 
-const maxFilterTips = 16
+const (
+	maxFilterTips = 16
+	// filterCheckpointInterval is the number of commits that an interrupted addCopies may have to read again.
+	filterCheckpointInterval = 8192
+)
 
 // CopyFilter is a Bloom filter of the commitIdentity keys of a repository's replayed commits, which saves most landings
 // a read of the history. It stays valid after an error, and is not safe for concurrent use. The zero value is empty.
@@ -52,13 +56,48 @@ func (f *CopyFilter) addCopies(w *Workspace, tip odb.Location, minTime int64) er
 	} else if minTime < f.minTime {
 		f.tips, f.minTime = nil, minTime-maxClockSkewSeconds // The margin covers the next, slightly older commits.
 	}
-	added := revwalk.Range{Include: []odb.Location{tip}}
+	checkpoints, err := f.listCheckpoints(w, tip)
+	for index := len(checkpoints) - 1; index >= 0 && err == nil; index-- {
+		err = f.addTip(w, checkpoints[index])
+	}
+	return err
+}
+
+// listCheckpoints returns tip and some of its recent, uncovered ancestors, newest first. Adding the oldest first
+// keeps the progress of a call that exceeds the budget of a shared worker.
+func (f *CopyFilter) listCheckpoints(w *Workspace, tip odb.Location) (checkpoints []odb.Location, err error) {
+	var coveredGeneration uint32
+	for _, covered := range f.listCoveredTips(w, tip) {
+		coveredGeneration = max(coveredGeneration, w.store.GetCommit(covered).Generation)
+	}
+	checkpoints = append(checkpoints, tip)
+	walker := w.newWalker()
+	for distance, parents := 0, []odb.Location{tip}; len(parents) > 0 && err == nil; distance++ {
+		commit := w.store.GetCommit(parents[0])
+		if commit.Generation <= coveredGeneration || commit.Time < max(f.minTime, minCopyTime) {
+			break
+		}
+		if distance > 0 && distance%filterCheckpointInterval == 0 {
+			checkpoints = append(checkpoints, parents[0])
+		}
+		parents, err = walker.AppendParents(parents[:0], parents[0])
+	}
+	return checkpoints, err
+}
+
+// listCoveredTips returns those of f.tips that a walk from tip should exclude.
+func (f *CopyFilter) listCoveredTips(w *Workspace, tip odb.Location) (tips []odb.Location) {
 	for _, id := range f.tips {
 		// The exclusion of a higher generation would walk down from there in every call.
 		if covered, found := w.store.Find(id); found && w.store.GetCommit(covered).Generation <= w.store.GetCommit(tip).Generation {
-			added.Exclude = append(added.Exclude, covered)
+			tips = append(tips, covered)
 		}
 	}
+	return tips
+}
+
+func (f *CopyFilter) addTip(w *Workspace, tip odb.Location) error {
+	added := revwalk.Range{Include: []odb.Location{tip}, Exclude: f.listCoveredTips(w, tip)}
 	if slices.Contains(added.Exclude, tip) {
 		return nil
 	}

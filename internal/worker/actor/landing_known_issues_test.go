@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/merge"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
@@ -101,6 +102,7 @@ func TestHost_Prepare_boundsTheWorkOfTheFirstLandingInAFork(t *testing.T) {
 				"tree %s\nparent %s\nauthor %s\ncommitter %[3]s\nlanded-from %[2]s\nlanded-tree %[1]s\n\nCopy\n", tree, tip, "Test <test@example.com> 1700000000 +0000"))
 		}
 		parent.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: mainBranch, New: tip}))
+		var filters [2]*merge.CopyFilter
 		for index := range costs {
 			fork := parent.fork()
 			source, data := newCommitOfFiles(tip, "a", "b")
@@ -113,11 +115,13 @@ func TestHost_Prepare_boundsTheWorkOfTheFirstLandingInAFork(t *testing.T) {
 				costs[index] = quota.FromContext(ctx).EstimateMaxCost()
 				return err
 			}))
+			filters[index], _ = fork.node.host.copyFilters.GetIfPresent(parent.state.ID)
 		}
+		require.Equal(t, copyCount >= minSharedFilterReads, filters[0] != nil)
+		require.Same(t, filters[0], filters[1], "the second fork has read the history again")
 		return costs
 	}
 	shortHistoryCosts, longHistoryCosts := measureLandings(100), measureLandings(4000)
-	require.Less(t, longHistoryCosts[1], 2*shortHistoryCosts[0], "the second fork")
 	knownbug.ExpectFailure(t, "a worker's first landing in a family of forks reads every replayed commit of the last day", func(t require.TestingT) {
 		require.Less(t, longHistoryCosts[0], 2*shortHistoryCosts[0])
 	})
