@@ -441,7 +441,7 @@ paths:
         - name: operation
           in: path
           required: true
-          schema: { type: string, enum: [list-records, export-layer, read-extent, begin-import, import-step, finish-import, release-import, list-revocations, restore-revocations] }
+          schema: { type: string, enum: [list-records, export-layer, read-extent, begin-import, import-step, finish-import, release-import, list-revocations, restore-revocations, describe-ancestor] }
       requestBody:
         content: { application/vnd.gitfleet.backup.v1: { schema: { type: string, format: binary } } }
       responses:

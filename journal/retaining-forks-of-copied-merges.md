@@ -1,7 +1,12 @@
-# A prune does not name a fork whose merge copied the objects
+# A prune did not name a fork whose merge copied the objects
 
 - **Found by** an independent model-run random test of forks and prunes.
 - **Symptom:** A fork merged a commit of its parent and was forked. After the parent's prune, the commit stayed readable there, and `retaining_forks` was 0.
-- **Cause:** A small merge sends a pack, like a push, and `retaining_forks` counts only pins.
-- **Open:** Nothing records such a copy. A pin for each merge would keep the parent's version on disk for the life of the fork, and a record without a pin needs a new catalog table. Neither was built.
-- **Test:** `TestPrune_knownIssueOmitsTheForksOfACopiedMerge`.
+- **Cause:** A small merge sends a pack, like a push, and `retaining_forks` counted only pins.
+- **Fix:** From cluster version 4, a repository records up to 256 removed ids, and backups keep them. The request asks the actor of each descendant that no pin has counted for those that the repository still lacks. A pin for each merge would have missed pushes and merges from siblings.
+- **Cost:** Up to 256 ids in a record. With 10,000 written forks on three nodes that shared four cores, the request took 0.1 to 0.2 s, and 0.5 s after a restart of all nodes.
+- **Test:** `TestPrune_namesTheForksOfACopiedMerge`.
+- **Regression:** An independent model-run test found that the count confirmed a guessed file of a fork in another namespace. Only the admin token asks those now (`TestPrune_revealsNoContentOfAnotherNamespace`).
+- **Open:** A restricted fork that keeps a hidden copy on disk is not counted; the same test has the expected failure.
+- **Open:** The sample can omit a fork's copies: a later prune displaces ids, and a squash shares only some blobs. Keeping every id needs storage that grows with each collection. The test is `TestPrune_knownIssueOmitsACopyOfObjectsOutsideTheSample`.
+  For the same reason the sample cannot clear a fork that a pin has counted, so the known overcounts remain.

@@ -43,6 +43,12 @@ var backupHandlers = map[string]func(*backupCall) ([]byte, error){
 	backupapi.ExportOperation: func(c *backupCall) ([]byte, error) {
 		return forwardToOwner(c, backupapi.Export, func(*backupapi.ExportCall) error { return nil })
 	},
+	backupapi.DescribeAncestorOperation: func(c *backupCall) ([]byte, error) {
+		if c.server.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+			return nil, status.Errorf(status.Invalid, "%s requires cluster version 4; finish upgrading every node", backupapi.DescribeAncestorOperation)
+		}
+		return forwardToOwner(c, backupapi.DescribeAncestor, func(*backupapi.ExportCall) error { return nil })
+	},
 	backupapi.BeginOperation: func(c *backupCall) ([]byte, error) {
 		return forwardToOwner(c, backupapi.Begin, (*backupapi.BeginCall).Validate)
 	},
@@ -133,6 +139,9 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 	}
 	for _, snapshot := range published.State.Lineage.ListSnapshots() {
 		err = cmp.Or(err, c.checkShard(snapshot.Repo.Shard()))
+	}
+	for _, source := range request.CopySources {
+		err = cmp.Or(err, c.checkShard(source.Shard()))
 	}
 	return err
 }

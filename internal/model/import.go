@@ -14,6 +14,12 @@ type VersionMapping struct {
 	Restored Snapshot `msg:"r"`
 }
 
+// CopySource is an ancestor whose layer a fork may have copied.
+type CopySource struct {
+	ID   RepoID `msg:"i"`
+	Name string `msg:"n"`
+}
+
 // SelectBackedUpFields returns the part of the record that a backup keeps. The other fields describe
 // this cluster's pins, tokens, sequence numbers or catalog rows.
 func (r *Repository) SelectBackedUpFields() Repository {
@@ -26,6 +32,6 @@ func (r *Repository) SelectBackedUpFields() Repository {
 		Name: r.Name, ParentID: r.ParentID, ParentName: r.ParentName, ReadOnly: r.ReadOnly, IsSelfProtected: r.IsSelfProtected,
 		CreatedAt: r.CreatedAt, ExpiresAt: r.ExpiresAt, LastPushAt: r.LastPushAt, SizeBytes: r.SizeBytes, InheritedBytes: r.InheritedBytes,
 		GarbageMark: r.GarbageMark, Labels: r.Labels, MaxBytes: r.MaxBytes, CopiedBytes: r.CopiedBytes, CopiedRefBytes: r.CopiedRefBytes,
-		HasSeparateRefCredit: r.HasSeparateRefCredit,
+		HasSeparateRefCredit: r.HasSeparateRefCredit, RemovedIDs: r.RemovedIDs,
 	}
 }

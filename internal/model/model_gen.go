@@ -374,30 +374,10 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Collection == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// check for omitted fields
-				zb0002Len := uint32(3)
-				var zb0002Mask uint8 /* 3 bits */
-				_ = zb0002Mask
-				if z.Collection.IsImmediate == false {
-					zb0002Len--
-					zb0002Mask |= 0x4
-				}
-				// variable map header, size zb0002Len
-				o = append(o, 0x80|uint8(zb0002Len))
-
-				// skip if no fields are to be emitted
-				if zb0002Len != 0 {
-					// string "s"
-					o = append(o, 0xa1, 0x73)
-					o = msgp.AppendUint64(o, z.Collection.FirstSeq)
-					// string "y"
-					o = append(o, 0xa1, 0x79)
-					o = msgp.AppendInt64(o, z.Collection.InheritedBytes)
-					if (zb0002Mask & 0x4) == 0 { // if not omitted
-						// string "n"
-						o = append(o, 0xa1, 0x6e)
-						o = msgp.AppendBool(o, z.Collection.IsImmediate)
-					}
+				o, err = z.Collection.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Collection")
+					return
 				}
 			}
 		}
@@ -571,45 +551,10 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Collection == nil {
 					z.Collection = new(CollectionChange)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Collection.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Collection")
 					return
-				}
-				for zb0004 > 0 {
-					zb0004--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Collection")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "s":
-						z.Collection.FirstSeq, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Collection", "FirstSeq")
-							return
-						}
-					case "y":
-						z.Collection.InheritedBytes, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Collection", "InheritedBytes")
-							return
-						}
-					case "n":
-						z.Collection.IsImmediate, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Collection", "IsImmediate")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Collection")
-							return
-						}
-					}
 				}
 			}
 		default:
@@ -652,7 +597,7 @@ func (z *Change) Msgsize() (s int) {
 	if z.Collection == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.BoolSize
+		s += z.Collection.Msgsize()
 	}
 	return
 }
@@ -822,15 +767,19 @@ func (z *CollectedVersions) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z CollectionChange) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *CollectionChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.IsImmediate == false {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.RemovedIDs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -847,6 +796,18 @@ func (z CollectionChange) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendBool(o, z.IsImmediate)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedIDs)))
+			for za0001 := range z.RemovedIDs {
+				o, err = z.RemovedIDs[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedIDs", za0001)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -888,6 +849,25 @@ func (z *CollectionChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsImmediate")
 				return
 			}
+		case "r":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedIDs")
+				return
+			}
+			if cap(z.RemovedIDs) >= int(zb0002) {
+				z.RemovedIDs = (z.RemovedIDs)[:zb0002]
+			} else {
+				z.RemovedIDs = make([]object.ID, zb0002)
+			}
+			for za0001 := range z.RemovedIDs {
+				bts, err = z.RemovedIDs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedIDs", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -901,8 +881,11 @@ func (z *CollectionChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z CollectionChange) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.BoolSize
+func (z *CollectionChange) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.RemovedIDs {
+		s += z.RemovedIDs[za0001].Msgsize()
+	}
 	return
 }
 
@@ -964,6 +947,67 @@ func (z *Conflict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Conflict) Msgsize() (s int) {
 	s = 1 + 2 + msgp.StringPrefixSize + len(z.Path) + 2 + msgp.StringPrefixSize + len(z.Reason)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CopySource) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "i"
+	o = append(o, 0x82, 0xa1, 0x69)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	// string "n"
+	o = append(o, 0xa1, 0x6e)
+	o = msgp.AppendString(o, z.Name)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopySource) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "i":
+			bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "n":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopySource) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.Name)
 	return
 }
 
@@ -4311,8 +4355,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -4386,41 +4430,49 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.LostLayer == nil {
+	if z.RemovedIDs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.CreatedBy.IsZero() {
+	if z.CopySources == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.ReadRepos == nil {
+	if z.LostLayer == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.TokenKeyID == 0 {
+	if z.CreatedBy.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.IsSelfProtected == false {
+	if z.ReadRepos == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.SelfProtections == 0 {
+	if z.TokenKeyID == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.EventlessCount == 0 {
+	if z.IsSelfProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.DeletedIndex == 0 {
+	if z.SelfProtections == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Origin == nil {
+	if z.EventlessCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
+	}
+	if z.DeletedIndex == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
+	}
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4561,6 +4613,32 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "RI"
+			o = append(o, 0xa2, 0x52, 0x49)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedIDs)))
+			for za0005 := range z.RemovedIDs {
+				o, err = z.RemovedIDs[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedIDs", za0005)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "CS"
+			o = append(o, 0xa2, 0x43, 0x53)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CopySources)))
+			for za0006 := range z.CopySources {
+				// map header, size 2
+				// string "i"
+				o = append(o, 0x82, 0xa1, 0x69)
+				o = msgp.AppendBytes(o, (z.CopySources[za0006].ID)[:])
+				// string "n"
+				o = append(o, 0xa1, 0x6e)
+				o = msgp.AppendString(o, z.CopySources[za0006].Name)
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "X"
 			o = append(o, 0xa1, 0x58)
 			if z.LostLayer == nil {
@@ -4573,45 +4651,45 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "I"
 			o = append(o, 0xa1, 0x49)
 			o = msgp.AppendBytes(o, (z.CreatedBy)[:])
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
-			for za0006 := range z.ReadRepos {
-				o = msgp.AppendBytes(o, (z.ReadRepos[za0006])[:])
+			for za0009 := range z.ReadRepos {
+				o = msgp.AppendBytes(o, (z.ReadRepos[za0009])[:])
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "TK"
 			o = append(o, 0xa2, 0x54, 0x4b)
 			o = msgp.AppendUint32(o, z.TokenKeyID)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.IsSelfProtected)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "SP"
 			o = append(o, 0xa2, 0x53, 0x50)
 			o = msgp.AppendUint8(o, uint8(z.SelfProtections))
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "EC"
 			o = append(o, 0xa2, 0x45, 0x43)
 			o = msgp.AppendUint64(o, z.EventlessCount)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "O"
 			o = append(o, 0xa1, 0x4f)
 			if z.Origin == nil {
@@ -4865,6 +4943,73 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RI":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedIDs")
+				return
+			}
+			if cap(z.RemovedIDs) >= int(zb0006) {
+				z.RemovedIDs = (z.RemovedIDs)[:zb0006]
+			} else {
+				z.RemovedIDs = make([]object.ID, zb0006)
+			}
+			for za0005 := range z.RemovedIDs {
+				bts, err = z.RemovedIDs[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedIDs", za0005)
+					return
+				}
+			}
+		case "CS":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopySources")
+				return
+			}
+			if cap(z.CopySources) >= int(zb0007) {
+				z.CopySources = (z.CopySources)[:zb0007]
+			} else {
+				z.CopySources = make([]CopySource, zb0007)
+			}
+			for za0006 := range z.CopySources {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopySources", za0006)
+					return
+				}
+				for zb0008 > 0 {
+					zb0008--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CopySources", za0006)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "i":
+						bts, err = msgp.ReadExactBytes(bts, (z.CopySources[za0006].ID)[:])
+						if err != nil {
+							err = msgp.WrapError(err, "CopySources", za0006, "ID")
+							return
+						}
+					case "n":
+						z.CopySources[za0006].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CopySources", za0006, "Name")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CopySources", za0006)
+							return
+						}
+					}
+				}
+			}
 		case "X":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4889,21 +5034,21 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "G":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ReadRepos")
 				return
 			}
-			if cap(z.ReadRepos) >= int(zb0006) {
-				z.ReadRepos = (z.ReadRepos)[:zb0006]
+			if cap(z.ReadRepos) >= int(zb0009) {
+				z.ReadRepos = (z.ReadRepos)[:zb0009]
 			} else {
-				z.ReadRepos = make([]RepoID, zb0006)
+				z.ReadRepos = make([]RepoID, zb0009)
 			}
-			for za0006 := range z.ReadRepos {
-				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0006])[:])
+			for za0009 := range z.ReadRepos {
+				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0009])[:])
 				if err != nil {
-					err = msgp.WrapError(err, "ReadRepos", za0006)
+					err = msgp.WrapError(err, "ReadRepos", za0009)
 					return
 				}
 			}
@@ -4921,13 +5066,13 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "SP":
 			{
-				var zb0007 uint8
-				zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+				var zb0010 uint8
+				zb0010, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SelfProtections")
 					return
 				}
-				z.SelfProtections = Protections(zb0007)
+				z.SelfProtections = Protections(zb0010)
 			}
 		case "EC":
 			z.EventlessCount, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4987,6 +5132,14 @@ func (z *Repository) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.CopiedTargets.Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0005 := range z.RemovedIDs {
+		s += z.RemovedIDs[za0005].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0006 := range z.CopySources {
+		s += 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.CopySources[za0006].Name)
 	}
 	s += 2
 	if z.LostLayer == nil {

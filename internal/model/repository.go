@@ -138,6 +138,10 @@ type Repository struct {
 	HasSeparateRefCredit bool `msg:"SR,omitempty"`
 	// CopiedTargets is the union of those of each Change. A restore sets its RestoredAt from cluster version 4.
 	CopiedTargets *TargetList `msg:"CT,omitempty"`
+	// RemovedIDs has up to MaxRemovedIDs of those of each CollectionChange that was immediate or found forks.
+	RemovedIDs []object.ID `msg:"RI,omitempty"`
+	// CopySources is set only in a backup. It lists the live ancestors that the fork pins, itself or through deleted ones, besides its parent.
+	CopySources []CopySource `msg:"CS,omitempty"`
 	// LostLayer is an inherited layer that a forced recovery has dropped. It needs cluster version 4.
 	LostLayer *Snapshot `msg:"X,omitempty"`
 	// CreatedBy is the token that created the repository. It is zero for the admin token, and before cluster version 3.
@@ -221,7 +225,12 @@ type CollectionChange struct {
 	InheritedBytes int64 `msg:"y"`
 	// IsImmediate makes each replica erase its log, which may have the objects.
 	IsImmediate bool `msg:"n,omitempty"`
+	// RemovedIDs, from cluster version 4, is a sample of the objects, which identifies the forks that have copies.
+	RemovedIDs []object.ID `msg:"r,omitempty"`
 }
+
+// MaxRemovedIDs bounds Repository.RemovedIDs and CollectionChange.RemovedIDs.
+const MaxRemovedIDs = 256
 
 // GarbageMark pins a version of its repository. Once the mark is older than the retention of unreachable
 // objects, a collection removes the objects that were unreachable in that version and still are.

@@ -5,6 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,9 +63,13 @@ func TestRestore_countsARetainingForkThatPrecededTheFirstWriteOfItsParent(t *tes
 	require.Equal(t, []string{"copy/task"}, f.pruneNow("copy/batch").RetainingForkNames)
 
 	require.NoError(t, f.admin.PurgeRepository(t.Context(), "copy/task"))
-	testcluster.WaitUntil(t, func() error {
-		if count := f.pruneNow("copy/batch").RetainingForks; count > 0 {
-			return fmt.Errorf("retaining_forks is %d after the purge of the only fork", count)
+	f.waitForNoRetainingFork("copy/batch")
+}
+
+func (f *fixture) waitForNoRetainingFork(name string) {
+	testcluster.WaitUntil(f.t, func() error {
+		if count := f.pruneNow(name).RetainingForks; count > 0 {
+			return fmt.Errorf("retaining_forks of %s is %d, expected 0", name, count)
 		}
 		return nil
 	})
@@ -129,25 +136,69 @@ func TestRestore_doesNotCountAForkThatPrecededThePrunedCommit(t *testing.T) {
 	require.Equal(t, []string{"copy/retaining"}, f.pruneNow("copy/base").RetainingForkNames)
 }
 
-func TestPrune_knownIssueOmitsTheForksOfACopiedMerge(t *testing.T) {
+func TestPrune_namesTheForksOfACopiedMerge(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
+	for _, name := range []string{"team/child", "team/squashed", "team/clean"} {
+		f.forkRepository("team/base", api.ForkRequest{Name: name})
+		tree.RunGit("push", f.getRemote(name), "HEAD:refs/heads/topic")
+	}
+	f.forkRepository("team/child", api.ForkRequest{Name: "team/before-merge"})
+	secretCommit := f.pushFile(tree, "team/base", inlineBytes)
+	f.mergeMain("team/child", "team/base", api.StrategyMerge)
+	f.mergeMain("team/squashed", "team/child", api.StrategySquash)
+	f.forkRepository("team/child", api.ForkRequest{Name: "team/grandchild"})
+	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+	require.Equal(t, []string{"team/child", "team/grandchild", "team/squashed"}, f.pruneNow("team/base").RetainingForkNames)
+	require.True(t, f.isCommitReadable("team/grandchild", secretCommit))
+
+	f.createBackup(f.admin)
+	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"}).Failures)
+	require.Equal(t, []string{"copy/child", "copy/grandchild", "copy/squashed"}, f.pruneNow("copy/base").RetainingForkNames)
+	tree.RunGit("push", f.getRemote("copy/base"), secretCommit+":main")
+	require.Zero(t, f.pruneNow("copy/base").RetainingForks, "the objects were pushed again")
+
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/child"))
+	require.Equal(t, []string{"team/grandchild", "team/squashed"}, f.pruneNow("team/base").RetainingForkNames)
+}
+
+func (f *fixture) mergeMain(target, source, strategy string) {
+	request := api.MergeRequest{SourceRepo: source, SourceRef: "main", Strategy: strategy}
+	if strategy == api.StrategySquash {
+		request.Message = "Squashed"
+	}
+	_, err := f.admin.CreateMerge(f.t.Context(), target, request)
+	require.NoError(f.t, err)
+}
+
+func TestPrune_knownIssueOmitsACopyOfObjectsOutsideTheSample(t *testing.T) {
 	t.Parallel()
 	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
 	f.Nodes[0].CreateRepository("team/base")
 	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
 	f.forkRepository("team/base", api.ForkRequest{Name: "team/child"})
-	secretCommit := f.pushFile(tree, "team/base", inlineBytes)
-	_, err := f.admin.CreateMerge(t.Context(), "team/child", api.MergeRequest{SourceRepo: "team/base", SourceRef: "main", Strategy: api.StrategyMerge})
-	require.NoError(t, err)
-	f.forkRepository("team/child", api.ForkRequest{Name: "team/grandchild"})
-	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
-	names := f.pruneNow("team/base").RetainingForkNames
-	require.True(t, f.isCommitReadable("team/grandchild", secretCommit))
-	knownbug.ExpectFailure(t, "retaining_forks omits a fork whose merge copied the objects", func(t require.TestingT) {
-		require.Equal(t, []string{"team/child", "team/grandchild"}, names)
+	rewindAndPrune := func() []string {
+		tree.RunGit("reset", "--hard", firstCommit)
+		tree.RunGit("push", "--force", f.getRemote("team/base"), "HEAD:main")
+		return f.pruneNow("team/base").RetainingForkNames
+	}
+	f.pushFile(tree, "team/base", inlineBytes)
+	f.mergeMain("team/child", "team/base", api.StrategyMerge)
+	require.Equal(t, []string{"team/child"}, rewindAndPrune())
+	for index := range model.MaxRemovedIDs {
+		require.NoError(t, os.WriteFile(filepath.Join(tree.Directory, fmt.Sprint("added-", index)), fmt.Append(nil, index), 0o600))
+	}
+	tree.RunGit("add", ".")
+	f.pushFile(tree, "team/base", inlineBytes)
+	names := rewindAndPrune()
+	knownbug.ExpectFailure(t, "retaining_forks omits a fork whose copies are outside the sample of removed objects", func(t require.TestingT) {
+		require.Equal(t, []string{"team/child"}, names)
 	})
 }
 
-func TestRestore_knownIssueOmitsAFlattenedDescendantOfDeletedForks(t *testing.T) {
+func TestRestore_namesAFlattenedDescendantOfDeletedForks(t *testing.T) {
 	t.Parallel()
 	f, tree := startFixture(t, 2), testcluster.NewWorkTree(t)
 	getName := func(namespace string, depth int) string { return fmt.Sprint(namespace, "/level-", depth) }
@@ -161,12 +212,61 @@ func TestRestore_knownIssueOmitsAFlattenedDescendantOfDeletedForks(t *testing.T)
 	for depth := 2; depth < lastDepth; depth++ {
 		require.NoError(t, f.admin.PurgeRepository(t.Context(), getName("team", depth)))
 	}
-	f.createBackup(f.admin)
-	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"}).Failures)
-	tree.RunGit("push", "--force", f.getRemote(getName("copy", 1)), commits[0]+":main")
-	names := f.pruneNow(getName("copy", 1)).RetainingForkNames
-	require.True(t, f.isCommitReadable(getName("copy", lastDepth), commits[1]))
-	knownbug.ExpectFailure(t, "retaining_forks omits a flattened descendant after a restore", func(t require.TestingT) {
-		require.Contains(t, names, getName("copy", lastDepth))
-	})
+	// The second backup is one of restored repositories. The last restore adds a descendant to a live ancestor.
+	for _, options := range []backup.RestoreOptions{
+		{Selection: "team", NewName: "first"}, {Selection: "first", NewName: "copy"}, {Selection: getName("copy", lastDepth), NewName: "copy/single"},
+	} {
+		f.createBackup(f.admin)
+		require.Empty(t, f.restoreBackup(f.admin, options).Failures)
+	}
+	pruned, expectedNames := getName("copy", 1), []string{getName("copy", lastDepth), "copy/single"}
+	tree.RunGit("push", "--force", f.getRemote(pruned), commits[0]+":main")
+	require.Equal(t, expectedNames, f.pruneNow(pruned).RetainingForkNames)
+	for _, name := range expectedNames {
+		require.True(t, f.isCommitReadable(name, commits[1]))
+		require.NoError(t, f.admin.PurgeRepository(t.Context(), name))
+	}
+	f.waitForNoRetainingFork(pruned)
+}
+
+func TestPrune_revealsNoContentOfAnotherNamespace(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit, secretCommit := f.pushFile(tree, "team/base", inlineBytes), f.pushFile(tree, "team/base", inlineBytes)
+	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+	f.pruneNow("team/base")
+	f.forkRepository("team/base", api.ForkRequest{Name: "other/later"})
+	tree.RunGit("push", f.getRemote("other/later"), secretCommit+":main")
+	require.Equal(t, []string{"other/later"}, f.pruneNow("team/base").RetainingForkNames)
+	token, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
+	require.NoError(t, err)
+	var result api.GarbageCollection
+	f.Nodes[0].WithToken(token.Token).Call(http.MethodPost, "/v1/repos/team/base/gc", nil, &result)
+	require.Zero(t, result.RetainingForks)
+
+	f.forkRepository("other/later", api.ForkRequest{Name: "other/restricted", Commit: firstCommit})
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), "other/later"))
+	forkCount := f.pruneNow("team/base").RetainingForks
+	knownbug.ExpectFailure(t, "retaining_forks omits a fork that keeps a hidden copy on disk", func(t require.TestingT) { require.Positive(t, forkCount) })
+}
+
+func TestRestore_namesAGrandchildWithACopyOfItsLiveRoot(t *testing.T) {
+	t.Parallel()
+	source, f, tree := startFixture(t, 1), startFixture(t, 1), testcluster.NewWorkTree(t)
+	source.Nodes[0].CreateRepository("team/root")
+	firstCommit, secretCommit := source.pushFile(tree, "team/root", inlineBytes), source.pushFile(tree, "team/root", inlineBytes)
+	source.forkRepository("team/root", api.ForkRequest{Name: "team/child"})
+	source.pushFile(tree, "team/child", inlineBytes)
+	source.forkRepository("team/child", api.ForkRequest{Name: "team/grandchild"})
+	require.NoError(t, source.admin.PurgeRepository(t.Context(), "team/child"))
+	source.pushFile(tree, "team/root", inlineBytes)
+	source.createBackup(source.admin)
+	f.store = source.store
+	for _, name := range []string{"team/root", "team/grandchild"} {
+		require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: name}).Failures)
+	}
+	tree.RunGit("push", "--force", f.getRemote("team/root"), firstCommit+":main")
+	require.Equal(t, []string{"team/grandchild"}, f.pruneNow("team/root").RetainingForkNames)
+	require.True(t, f.isCommitReadable("team/grandchild", secretCommit))
 }

@@ -325,6 +325,9 @@ func testMergeFromParentPinsOnlyWhatItShares(f *fixture, namespace string) {
 	f.createMerge(foreign, input)
 	require.Zero(t, f.getSizeBytes(behind)+f.getSizeBytes(foreign))
 
+	// Without its copy of the mistake, only a pin could make the diverged fork count.
+	f.requireIntact(diverged).RunGit("push", "--force", node.GetRemote(diverged), base+":refs/heads/main")
+	pruneNow(node, diverged)
 	f.requireIntact(parent).RunGit("push", "--force", node.GetRemote(parent), base+":refs/heads/main")
 	require.Equal(t, []string{foreign, behind}, pruneNow(node, parent).RetainingForkNames)
 	token, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: namespace, Access: api.AccessWrite})

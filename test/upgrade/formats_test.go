@@ -24,7 +24,7 @@ var version3Formats = []string{"table j", "table m", "cloned tips", "first rewin
 
 var version4Formats = []string{
 	"row X", "table P", "table y", "table z", "charged record", "landed commit", "fork branch", "collected gaps", "eventless count", "token key", "copied ref bytes", "restore time",
-	"table D", "table L", "separate ref credit", "dropped target",
+	"table D", "table L", "separate ref credit", "dropped target", "removed ids",
 }
 
 // expectedFormats lists what the data set of each release must contain.
@@ -133,6 +133,7 @@ func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *mod
 	s.addIf(record.EventlessCount > 0, "eventless count")
 	s.addIf(record.TokenKeyID != 0, "token key")
 	s.addIf(record.CopiedTargets != nil && record.CopiedTargets.RestoredAt != 0, "restore time")
+	s.addIf(len(record.RemovedIDs) > 0, "removed ids")
 	s.addIf(record.CopiedRefBytes != 0, "copied ref bytes")
 	s.addIf(record.HasSeparateRefCredit, "separate ref credit")
 	if _, err := os.Stat(repodb.GetPath(dataDirectory, state.ID)); err != nil || state.Seq == 0 {

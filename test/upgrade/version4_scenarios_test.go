@@ -16,7 +16,7 @@ import (
 // before the rise and after it, and assert the new behavior if dataSet.isAtVersion4 is set.
 var version4Scenarios = []func(d *dataSet, namespace string){
 	writeForkBranch, writeChargedRecords, writeLandedCommit, writePurgedFeed, writeCollectedGap, writeForwardedLanding, writeDroppedTarget, writeFeedDelivery,
-	writeConditionalDeletions, writeSelfProtection, writeKeptTags, writeIdempotentRequests, writeTokens, writeRestoredBackup,
+	writeConditionalDeletions, writeSelfProtection, writeKeptTags, writeIdempotentRequests, writeTokens, writeRestoredBackup, writeCopiedMerge,
 }
 
 func (d *dataSet) pruneNow(target *repository) (result api.GarbageCollection) {
@@ -140,6 +140,19 @@ func writeCollectedGap(d *dataSet, namespace string) {
 	require.Contains(d.t, names, retaining.Name)
 	if d.isAtVersion4 {
 		require.Len(d.t, names, 1)
+	}
+}
+
+// writeCopiedMerge covers key RI of a repository, and key r of a collection.
+func writeCopiedMerge(d *dataSet, namespace string) {
+	parent := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/merged-and-pruned"})
+	fork := d.forkRepository(parent, api.ForkRequest{Name: namespace + "/with-copies"})
+	d.pushCommit(parent, smallPushBytes)
+	d.node.Call(http.MethodPost, "/v1/repos/"+fork.Name+"/merges", api.MergeRequest{SourceRepo: parent.Name, SourceRef: "main", Strategy: api.StrategyMerge}, nil)
+	fork.RunGit("pull", "--ff-only", d.node.GetRemote(fork.Name), "main")
+	d.rewindMain(parent)
+	if names := d.pruneNow(parent).RetainingForkNames; d.isAtVersion4 {
+		require.Equal(d.t, []string{fork.Name}, names)
 	}
 }
 

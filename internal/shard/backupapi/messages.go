@@ -21,6 +21,8 @@ const (
 	StepOperation    = "import-step"
 	FinishOperation  = "finish-import"
 	ReleaseOperation = "release-import"
+	// DescribeAncestorOperation is status.Invalid before cluster version 4.
+	DescribeAncestorOperation = "describe-ancestor"
 )
 
 // The methods that a shard's leader serves. Each is safe to repeat.
@@ -30,6 +32,8 @@ var (
 	Step    = transport.NewMethod[StepCall, Empty](232)
 	Finish  = transport.NewMethod[FinishCall, Empty](233).WithTimeout(transport.WorkTimeout)
 	Release = transport.NewMethod[ReleaseCall, Empty](234).WithTimeout(transport.ShortTimeout)
+	// DescribeAncestor reads only ExportCall.Snapshot.Repo.
+	DescribeAncestor = transport.NewMethod[ExportCall, Ancestor](229).WithTimeout(transport.ShortTimeout)
 )
 
 // LimiterKey is the share of all backups and restores among the elastic work of a node.
@@ -74,6 +78,12 @@ type ExportResponse struct {
 	RefParts, Packs []Part
 	// HasLostPack is set if an extent of Packs is marked as lost.
 	HasLostPack bool `msg:",omitempty"`
+}
+
+// Ancestor has the name of a live repository, or the repositories that a deleted one pins.
+type Ancestor struct {
+	LiveName    string
+	PinnedRepos []model.RepoID
 }
 
 // Part is a piece of a layer that its other versions are likely to have too.
@@ -160,6 +170,8 @@ type FinishCall struct {
 	// PinsVersionZero is set for a fork that inherits no layer of its parent, but may have objects that the parent
 	// has collected. Version 0 of the restored parent represents those in model.RepoState.Collected.
 	PinsVersionZero bool `msg:",omitempty"`
+	// CopySources has the ids in this cluster of model.Repository.CopySources. The import pins their versions 0 and their current ones.
+	CopySources []model.RepoID `msg:",omitempty"`
 }
 
 // ReleaseCall unpins the versions of the imports that a BeginCall with these fields has started.

@@ -10,6 +10,90 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Ancestor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "LiveName"
+	o = append(o, 0x82, 0xa8, 0x4c, 0x69, 0x76, 0x65, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.LiveName)
+	// string "PinnedRepos"
+	o = append(o, 0xab, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x52, 0x65, 0x70, 0x6f, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedRepos)))
+	for za0001 := range z.PinnedRepos {
+		o, err = z.PinnedRepos[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PinnedRepos", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ancestor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "LiveName":
+			z.LiveName, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LiveName")
+				return
+			}
+		case "PinnedRepos":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PinnedRepos")
+				return
+			}
+			if cap(z.PinnedRepos) >= int(zb0002) {
+				z.PinnedRepos = (z.PinnedRepos)[:zb0002]
+			} else {
+				z.PinnedRepos = make([]model.RepoID, zb0002)
+			}
+			for za0001 := range z.PinnedRepos {
+				bts, err = z.PinnedRepos[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PinnedRepos", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Ancestor) Msgsize() (s int) {
+	s = 1 + 9 + msgp.StringPrefixSize + len(z.LiveName) + 12 + msgp.ArrayHeaderSize
+	for za0001 := range z.PinnedRepos {
+		s += z.PinnedRepos[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *BeginCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
@@ -606,8 +690,8 @@ func (z *ExportResponse) Msgsize() (s int) {
 func (z *FinishCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.AllowsBrokenRefs == false {
 		zb0001Len--
@@ -616,6 +700,10 @@ func (z *FinishCall) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.PinsVersionZero == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.CopySources == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -649,6 +737,18 @@ func (z *FinishCall) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "PinsVersionZero"
 			o = append(o, 0xaf, 0x50, 0x69, 0x6e, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x5a, 0x65, 0x72, 0x6f)
 			o = msgp.AppendBool(o, z.PinsVersionZero)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "CopySources"
+			o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x79, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CopySources)))
+			for za0001 := range z.CopySources {
+				o, err = z.CopySources[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CopySources", za0001)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -707,6 +807,25 @@ func (z *FinishCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PinsVersionZero")
 				return
 			}
+		case "CopySources":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopySources")
+				return
+			}
+			if cap(z.CopySources) >= int(zb0002) {
+				z.CopySources = (z.CopySources)[:zb0002]
+			} else {
+				z.CopySources = make([]model.RepoID, zb0002)
+			}
+			for za0001 := range z.CopySources {
+				bts, err = z.CopySources[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopySources", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -727,7 +846,10 @@ func (z *FinishCall) Msgsize() (s int) {
 	} else {
 		s += z.Repository.Msgsize()
 	}
-	s += 17 + msgp.BoolSize + 16 + msgp.BoolSize
+	s += 17 + msgp.BoolSize + 16 + msgp.BoolSize + 12 + msgp.ArrayHeaderSize
+	for za0001 := range z.CopySources {
+		s += z.CopySources[za0001].Msgsize()
+	}
 	return
 }
 

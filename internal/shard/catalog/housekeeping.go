@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 )
 
@@ -41,6 +42,7 @@ func (c *Catalog) trackGarbage(repository *model.Repository, previous *model.Lin
 	if change.Collection != nil {
 		state.Collected = c.extendCollected(state, change.Collection.FirstSeq)
 		repository.InheritedBytes = change.Collection.InheritedBytes
+		repository.RemovedIDs = c.extendRemovedIDs(repository, change.Collection)
 		c.unpinned[state.ID] = c.applied
 	}
 	hasLostLayers := change.Lineage != nil && len(change.Lineage.Ancestors) < len(previous.Ancestors)
@@ -85,6 +87,22 @@ func (c *Catalog) extendCollected(state *model.RepoState, firstSeq uint64) model
 	}
 	next.Gaps = next.Gaps[max(len(next.Gaps)-maxCollectedGaps, 0):]
 	return next
+}
+
+// extendRemovedIDs returns model.Repository.RemovedIDs after collection. Only an immediate one displaces earlier ids.
+func (c *Catalog) extendRemovedIDs(repository *model.Repository, collection *model.CollectionChange) (ids []object.ID) {
+	candidates := slices.Concat(repository.RemovedIDs, collection.RemovedIDs)
+	if collection.IsImmediate {
+		candidates = slices.Concat(collection.RemovedIDs, repository.RemovedIDs)
+	} else if len(c.ListPinningForks(repository.State.ID, 1)) == 0 {
+		return repository.RemovedIDs
+	}
+	for _, id := range candidates {
+		if len(ids) < model.MaxRemovedIDs && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // RequiresErasure reports whether the command removes objects whose bytes have to leave the disks at once.

@@ -20,6 +20,7 @@ import (
 
 func (s *Service) handleBackupCalls() {
 	handleOnLeader(s, backupapi.Export, leader.exportForBackup)
+	handleOnLeader(s, backupapi.DescribeAncestor, leader.exportAncestor)
 	handleOnLeader(s, backupapi.Begin, leader.beginImport)
 	handleOnLeader(s, backupapi.Step, leader.commitImportStep)
 	handleOnLeader(s, backupapi.Finish, leader.finishImport)
@@ -61,6 +62,20 @@ func (l leader) exportForBackup(ctx context.Context, call *backupapi.ExportCall)
 	response.Totals = exported.Totals
 	response.RefParts, response.Packs = backupapi.SplitLayer(exported, call.KnownHashes)
 	return response, waitForBackupShare(ctx, response)
+}
+
+func (l leader) exportAncestor(ctx context.Context, call *backupapi.ExportCall) (*backupapi.Ancestor, error) {
+	ancestor := new(backupapi.Ancestor)
+	return ancestor, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		switch record := c.GetRepository(call.Snapshot.Repo); {
+		case record == nil:
+		case record.Phase == model.Live:
+			ancestor.LiveName = record.Name
+		default:
+			ancestor.PinnedRepos = listPinnedRepos(record)
+		}
+		return nil
+	})
 }
 
 func (l leader) beginImport(ctx context.Context, call *backupapi.BeginCall) (*backupapi.BeginResponse, error) {
@@ -120,7 +135,7 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 	}
 	if call.Repository != nil {
 		if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
-			call.Repository.State.Collected.Gaps = nil
+			call.Repository.State.Collected.Gaps, call.Repository.RemovedIDs = nil, nil
 		}
 		if err := l.pinImportedLineage(ctx, call); err != nil {
 			return nil, err
@@ -152,6 +167,15 @@ func (l leader) pinImportedLineage(ctx context.Context, call *backupapi.FinishCa
 		}
 	case !slices.ContainsFunc(claims, func(claim catalog.PinClaim) bool { return claim.Key.Parent == fork.ParentID }):
 		err = l.pinCurrentVersion(ctx, catalog.PinKey{Parent: fork.ParentID, Fork: id}, call.PinsVersionZero)
+	}
+	for _, source := range call.CopySources {
+		key := catalog.PinKey{Parent: source, Fork: id}
+		if err == nil {
+			_, err = l.propose(&catalog.Command{RecordPins: []catalog.PinClaim{{Key: key}}})
+		}
+		if err == nil {
+			err = l.pinCurrentVersion(ctx, key, true)
+		}
 	}
 	return err
 }

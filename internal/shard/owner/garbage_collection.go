@@ -114,7 +114,7 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	if call.IsImmediate && !collected.State.Collected.IsZero() {
 		l.service.config.Chunks.RequestEarlyExpiry()
 	}
-	forkCount, forkNames, err := l.findRetainingForks(ctx, collected)
+	forkCount, forkNames, err := l.findRetainingForks(ctx, collected, call.Target.TokenID.IsZero())
 	return &shardapi.CollectResponse{
 		RemovedObjectCount: max(before.ObjectCount+removed.RemovedObjectCount, after.ObjectCount), RemovedBytes: max(before.Bytes+removed.RemovedBytes, after.Bytes),
 		SizeBytes: collected.SizeBytes, RetainingForkCount: forkCount, RetainingForkNames: forkNames,

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -45,6 +46,12 @@ type retainingCall struct {
 	Ancestor  model.RepoID
 	Collected model.CollectedVersions
 	Forks     []model.RepoID
+	// RemovedIDs, unless it is empty, asks for retainingResponse.Candidates. It needs cluster version 4.
+	RemovedIDs []object.ID `msg:",omitempty"`
+	// HasCandidates is set if Forks inherit no such version. They count only if they have one of RemovedIDs.
+	HasCandidates bool `msg:",omitempty"`
+	// Namespace, unless it is empty, is the only one whose content the count may reveal.
+	Namespace string `msg:",omitempty"`
 }
 
 func (c *retainingCall) FindShard(int) model.ShardID { return c.Forks[0].Shard() }
@@ -56,4 +63,6 @@ type retainingResponse struct {
 	LiveNames []string
 	// Children lists their own forks that inherit such a version.
 	Children []model.RepoID
+	// Candidates lists all their own forks.
+	Candidates []model.RepoID `msg:",omitempty"`
 }

@@ -3,6 +3,7 @@
 package owner
 
 import (
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 
 	"github.com/tinylib/msgp/msgp"
@@ -231,29 +232,63 @@ func (z *checkLayerCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *retainingCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Ancestor"
-	o = append(o, 0x83, 0xa8, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72)
-	o, err = z.Ancestor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Ancestor")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.RemovedIDs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Collected"
-	o = append(o, 0xa9, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x65, 0x64)
-	o, err = z.Collected.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Collected")
-		return
+	if z.HasCandidates == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "Forks"
-	o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x6b, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Forks)))
-	for za0001 := range z.Forks {
-		o, err = z.Forks[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Ancestor"
+		o = append(o, 0xa8, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72)
+		o, err = z.Ancestor.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Forks", za0001)
+			err = msgp.WrapError(err, "Ancestor")
 			return
+		}
+		// string "Collected"
+		o = append(o, 0xa9, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x65, 0x64)
+		o, err = z.Collected.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Collected")
+			return
+		}
+		// string "Forks"
+		o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x6b, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Forks)))
+		for za0001 := range z.Forks {
+			o, err = z.Forks[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Forks", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "RemovedIDs"
+			o = append(o, 0xaa, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x49, 0x44, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedIDs)))
+			for za0002 := range z.RemovedIDs {
+				o, err = z.RemovedIDs[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedIDs", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "HasCandidates"
+			o = append(o, 0xad, 0x48, 0x61, 0x73, 0x43, 0x61, 0x6e, 0x64, 0x69, 0x64, 0x61, 0x74, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.HasCandidates)
 		}
 	}
 	return
@@ -308,6 +343,31 @@ func (z *retainingCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RemovedIDs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedIDs")
+				return
+			}
+			if cap(z.RemovedIDs) >= int(zb0003) {
+				z.RemovedIDs = (z.RemovedIDs)[:zb0003]
+			} else {
+				z.RemovedIDs = make([]object.ID, zb0003)
+			}
+			for za0002 := range z.RemovedIDs {
+				bts, err = z.RemovedIDs[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedIDs", za0002)
+					return
+				}
+			}
+		case "HasCandidates":
+			z.HasCandidates, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasCandidates")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -326,30 +386,60 @@ func (z *retainingCall) Msgsize() (s int) {
 	for za0001 := range z.Forks {
 		s += z.Forks[za0001].Msgsize()
 	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0002 := range z.RemovedIDs {
+		s += z.RemovedIDs[za0002].Msgsize()
+	}
+	s += 14 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "ReadableCount"
-	o = append(o, 0x83, 0xad, 0x52, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.ReadableCount)
-	// string "LiveNames"
-	o = append(o, 0xa9, 0x4c, 0x69, 0x76, 0x65, 0x4e, 0x61, 0x6d, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.LiveNames)))
-	for za0001 := range z.LiveNames {
-		o = msgp.AppendString(o, z.LiveNames[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Candidates == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Children"
-	o = append(o, 0xa8, 0x43, 0x68, 0x69, 0x6c, 0x64, 0x72, 0x65, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Children)))
-	for za0002 := range z.Children {
-		o, err = z.Children[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Children", za0002)
-			return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ReadableCount"
+		o = append(o, 0xad, 0x52, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.ReadableCount)
+		// string "LiveNames"
+		o = append(o, 0xa9, 0x4c, 0x69, 0x76, 0x65, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.LiveNames)))
+		for za0001 := range z.LiveNames {
+			o = msgp.AppendString(o, z.LiveNames[za0001])
+		}
+		// string "Children"
+		o = append(o, 0xa8, 0x43, 0x68, 0x69, 0x6c, 0x64, 0x72, 0x65, 0x6e)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Children)))
+		for za0002 := range z.Children {
+			o, err = z.Children[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Children", za0002)
+				return
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Candidates"
+			o = append(o, 0xaa, 0x43, 0x61, 0x6e, 0x64, 0x69, 0x64, 0x61, 0x74, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Candidates)))
+			for za0003 := range z.Candidates {
+				o, err = z.Candidates[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Candidates", za0003)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -417,6 +507,25 @@ func (z *retainingResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Candidates":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Candidates")
+				return
+			}
+			if cap(z.Candidates) >= int(zb0004) {
+				z.Candidates = (z.Candidates)[:zb0004]
+			} else {
+				z.Candidates = make([]model.RepoID, zb0004)
+			}
+			for za0003 := range z.Candidates {
+				bts, err = z.Candidates[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Candidates", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -438,6 +547,10 @@ func (z *retainingResponse) Msgsize() (s int) {
 	s += 9 + msgp.ArrayHeaderSize
 	for za0002 := range z.Children {
 		s += z.Children[za0002].Msgsize()
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0003 := range z.Candidates {
+		s += z.Candidates[za0003].Msgsize()
 	}
 	return
 }

@@ -20,16 +20,27 @@ const (
 )
 
 // findRetainingForks returns the number of descendants of repository that have objects which it has collected.
-// It is 0 only if no fork pins such a version. A fork whose shard does not answer in time counts without its own forks.
-func (l leader) findRetainingForks(ctx context.Context, repository *model.Repository) (count int, liveNames []string, err error) {
+// It is 0 only if no fork pins such a version or has one of repository.RemovedIDs.
+// A fork whose shard does not answer in time counts without its own forks.
+func (l leader) findRetainingForks(ctx context.Context, repository *model.Repository, isAdmin bool) (count int, liveNames []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, transport.ShortTimeout)
 	defer cancel()
 	state := &repository.State
-	level, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []model.RepoID {
+	var retaining, candidates []model.RepoID
+	if retaining, err = replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []model.RepoID {
+		candidates = listCandidateForks(c, state.ID, repository.RemovedIDs, maxRetainingForks)
 		return c.ListRetainingForks(state.ID, state.ID, state.Collected, maxRetainingForks)
-	})
-	isVisited := map[model.RepoID]bool{}
-	for len(level) > 0 {
+	}); err != nil {
+		return 0, nil, err
+	}
+	call, isVisited := retainingCall{Ancestor: state.ID, Collected: state.Collected}, map[model.RepoID]bool{}
+	if !isAdmin {
+		call.Namespace = model.GetNamespace(repository.Name)
+	}
+	if len(candidates) > 0 {
+		call.RemovedIDs = l.listAbsentRemovedIDs(ctx, repository)
+	}
+	visitLevel := func(level []model.RepoID) {
 		forksByShard := map[model.ShardID][]model.RepoID{}
 		for _, fork := range level {
 			if !isVisited[fork] && len(isVisited) < maxRetainingForks {
@@ -37,18 +48,27 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 				forksByShard[fork.Shard()] = append(forksByShard[fork.Shard()], fork)
 			}
 		}
-		level = nil
-		for _, response := range l.sendRetainingCalls(ctx, state, forksByShard) {
+		for _, response := range l.sendRetainingCalls(ctx, call, forksByShard) {
 			count += response.ReadableCount
 			liveNames = append(liveNames, response.LiveNames...)
-			level = append(level, response.Children...)
+			retaining, candidates = append(retaining, response.Children...), append(candidates, response.Candidates...)
 		}
 	}
+	for level := retaining; len(level) > 0; level = retaining {
+		retaining = nil
+		visitLevel(level)
+	}
+	minCount := min(len(isVisited), 1)
+	call.HasCandidates = true
+	for level := candidates; len(level) > 0 && len(call.RemovedIDs) > 0; level = candidates {
+		candidates = nil
+		visitLevel(level)
+	}
 	slices.Sort(liveNames)
-	return max(count, min(len(isVisited), 1)), liveNames, err
+	return max(count, minCount), liveNames, nil
 }
 
-func (l leader) sendRetainingCalls(ctx context.Context, ancestor *model.RepoState, forksByShard map[model.ShardID][]model.RepoID) (responses []*retainingResponse) {
+func (l leader) sendRetainingCalls(ctx context.Context, template retainingCall, forksByShard map[model.ShardID][]model.RepoID) (responses []*retainingResponse) {
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentForkReads)
 	for _, forks := range forksByShard {
@@ -56,7 +76,9 @@ func (l leader) sendRetainingCalls(ctx context.Context, ancestor *model.RepoStat
 			result := &retainingResponse{ReadableCount: len(page)}
 			responses = append(responses, result)
 			calls.Go(func() error {
-				response, err := router.Call(ctx, l.service.router, visitRetainingMethod, &retainingCall{Ancestor: ancestor.ID, Collected: ancestor.Collected, Forks: page})
+				call := template
+				call.Forks = page
+				response, err := router.Call(ctx, l.service.router, visitRetainingMethod, &call)
 				if err == nil {
 					*result = *response
 				}
@@ -70,20 +92,38 @@ func (l leader) sendRetainingCalls(ctx context.Context, ancestor *model.RepoStat
 
 func (l leader) visitRetainingForks(ctx context.Context, call *retainingCall) (*retainingResponse, error) {
 	response := new(retainingResponse)
-	return response, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+	var readable []*model.Repository
+	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
 		for _, id := range call.Forks {
 			fork := c.GetRepository(id)
 			if fork != nil && fork.Phase != model.Deleted {
-				response.ReadableCount++
+				readable = append(readable, fork)
 			}
-			if fork != nil && fork.Phase == model.Live {
-				response.LiveNames = append(response.LiveNames, fork.Name)
+			if fork == nil || fork.PinCount == 0 {
+				continue
 			}
-			if fork != nil && fork.PinCount > 0 {
+			response.Candidates = append(response.Candidates, listCandidateForks(c, id, call.RemovedIDs, maxRetainingForks-len(response.Candidates))...)
+			if !call.HasCandidates {
 				limit := maxRetainingForks - len(response.Children)
 				response.Children = append(response.Children, c.ListRetainingForks(id, call.Ancestor, call.Collected, limit)...)
 			}
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	for _, fork := range readable {
+		isRetaining, isKnown := true, true
+		if call.HasCandidates {
+			isRetaining, isKnown = l.hasRemovedObject(ctx, fork, call)
+		}
+		if isRetaining || !isKnown {
+			response.ReadableCount++
+		}
+		if isRetaining && fork.Phase == model.Live {
+			response.LiveNames = append(response.LiveNames, fork.Name)
+		}
+	}
+	return response, nil
 }

@@ -52,6 +52,8 @@ type creation struct {
 	manifest manifest
 	// layers has the entries of this backup, and baseLayers those of the backup that it builds on.
 	layers, baseLayers scratchTable
+	// ancestors caches the results of describeAncestor.
+	ancestors scratchTable
 	// reusableBundles and basePages do not change once the base is loaded. The first has the size of each bundle.
 	reusableBundles             map[bundleID]int64
 	basePages                   map[backupapi.Hash]block
@@ -87,7 +89,7 @@ func Create(ctx context.Context, cluster Cluster, store objectstore.Store, optio
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalCheckpointTimeout, stopWriting) })()
 	c := &creation{
 		isFull: options.IsFull, cluster: cluster, store: store, log: options.Log, lock: lock, writer: newBundleWriter(writing, store),
-		manifest: manifest{StartedAt: start.UnixMilli()}, layers: scratch.getTable("l"), baseLayers: scratch.getTable("b"),
+		manifest: manifest{StartedAt: start.UnixMilli()}, layers: scratch.getTable("l"), baseLayers: scratch.getTable("b"), ancestors: scratch.getTable("a"),
 		reusableBundles: map[bundleID]int64{}, basePages: map[backupapi.Hash]block{}, readSlots: semaphore.NewWeighted(maxConcurrentReads * backupapi.MaxReadBytes),
 	}
 	if c.manifest.RevokedTokens, err = listRevocations(ctx, cluster); err != nil {
@@ -146,6 +148,7 @@ func (c *creation) storeUnlessKnown(known map[backupapi.Hash]block, content []by
 type copyResult struct {
 	name       string
 	repository *model.Repository
+	sources    []model.CopySource
 	err        error
 }
 
@@ -167,7 +170,11 @@ func (c *creation) copyRepositories(ctx context.Context, records *recordScanner)
 			group.Go(func() error {
 				defer slots.Release(1)
 				repository, err := c.copyRepository(ctx, listed)
-				result <- copyResult{listed.Name, repository, err}
+				var sources []model.CopySource
+				if repository != nil && err == nil {
+					sources, err = c.findCopySources(ctx, repository)
+				}
+				result <- copyResult{listed.Name, repository, sources, err}
 				return nil
 			})
 			select {
@@ -213,6 +220,7 @@ func (c *creation) recordResult(records *tableWriter, result copyResult) error {
 		return result.err
 	}
 	stored := result.repository.SelectBackedUpFields()
+	stored.CopySources = result.sources
 	c.manifest.RepositoryCount++
 	return records.addEntry(stored.Name, encodeValue(&stored))
 }

@@ -255,8 +255,12 @@ func formatInheritedFailure(ancestorName string, cause error) string {
 // importRepository returns importOutcome.ParentID. source is nil if only forks need the repository.
 func (r *restoration) importRepository(ctx context.Context, call *backupapi.BeginCall, source *model.Repository) (id model.RepoID, err error) {
 	var published *model.Repository
+	var copySources []model.RepoID
 	if source != nil {
 		if published, err = r.translateRecord(ctx, *source, call.Name); err != nil {
+			return id, err
+		}
+		if copySources, err = r.translateCopySources(ctx, source.CopySources, published); err != nil {
 			return id, err
 		}
 	}
@@ -269,7 +273,7 @@ func (r *restoration) importRepository(ctx context.Context, call *backupapi.Begi
 		published = nil
 	}
 	if begun.Import != nil {
-		if versions, err = r.importLayers(ctx, *begun.Import, call.SharedVersions, source, published); err != nil {
+		if versions, err = r.importLayers(ctx, *begun.Import, call.SharedVersions, source, published, copySources); err != nil {
 			return id, err
 		}
 		id = begun.Import.Repo
@@ -289,7 +293,7 @@ func (r *restoration) importRepository(ctx context.Context, call *backupapi.Begi
 
 // translateRecord imports the parent and the ancestors of record, and returns it with their new ids.
 func (r *restoration) translateRecord(ctx context.Context, record model.Repository, name string) (*model.Repository, error) {
-	record.Name, record.Origin = name, &model.VersionMapping{Source: record.State.GetSnapshot()}
+	record.Name, record.CopySources, record.Origin = name, nil, &model.VersionMapping{Source: record.State.GetSnapshot()}
 	for _, snapshots := range []*[]model.Snapshot{&record.State.Lineage.Ancestors, &record.State.Lineage.Flattened} {
 		*snapshots = slices.Clone(*snapshots)
 		for index, snapshot := range *snapshots {
@@ -323,7 +327,7 @@ func (r *restoration) translateRecord(ctx context.Context, record model.Reposito
 
 // importLayers sends the shared versions and then, unless published is nil, the current one, and finishes the import.
 // published is the result of translateRecord for record.
-func (r *restoration) importLayers(ctx context.Context, id model.ImportID, shared []model.Snapshot, record, published *model.Repository) (versions []model.VersionMapping, err error) {
+func (r *restoration) importLayers(ctx context.Context, id model.ImportID, shared []model.Snapshot, record, published *model.Repository, copySources []model.RepoID) (versions []model.VersionMapping, err error) {
 	importer := &layerImporter{restoration: r, id: id, current: model.Snapshot{Repo: id.Repo}}
 	for _, source := range shared {
 		if err := importer.importVersion(ctx, source, true); err != nil {
@@ -331,7 +335,7 @@ func (r *restoration) importLayers(ctx context.Context, id model.ImportID, share
 		}
 		versions = append(versions, model.VersionMapping{Source: source, Restored: importer.current})
 	}
-	call, isExpired := &backupapi.FinishCall{Import: id, Repository: published}, false
+	call, isExpired := &backupapi.FinishCall{Import: id, Repository: published, CopySources: copySources}, false
 	if published != nil {
 		if source := published.Origin.Source; source.Seq > 0 && !slices.Contains(shared[max(len(shared)-1, 0):], source) {
 			if err := importer.importVersion(ctx, source, false); err != nil {

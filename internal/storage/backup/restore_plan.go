@@ -26,7 +26,7 @@ type restorePlan struct {
 	layers scratchTable
 	// collectedVersions has the model.CollectedVersions of each selected repository that has some.
 	collectedVersions scratchTable
-	// layerlessParents has a key for the parent of each selected fork that inherits no layer of it.
+	// layerlessParents has a key for the parent of each selected fork that inherits no layer of it, and for its copy sources.
 	layerlessParents scratchTable
 }
 
@@ -119,6 +119,11 @@ func (p *restorePlan) addRepository(source *model.Repository, name string, isFre
 	if lacksParentLayer(source) {
 		err = cmp.Or(err, p.layerlessParents.putValue(string(source.ParentID[:]), nil))
 	}
+	for _, ancestor := range source.CopySources {
+		if !hasLayerOf(source, ancestor.ID) {
+			err = cmp.Or(err, p.layerlessParents.putValue(string(ancestor.ID[:]), nil))
+		}
+	}
 	if isFree {
 		err = cmp.Or(err, p.records.putValue(id, encodeValue(source)), p.layers.putValue(makeLayerKey(source.State.GetSnapshot()), nil))
 	}
@@ -128,8 +133,11 @@ func (p *restorePlan) addRepository(source *model.Repository, name string, isFre
 // lacksParentLayer reports whether fork has copied the layer of its parent, or preceded the parent's first write.
 // A backup does not record which version such a fork pinned.
 func lacksParentLayer(fork *model.Repository) bool {
-	isOfParent := func(layer model.Snapshot) bool { return layer.Repo == fork.ParentID }
-	return !fork.ParentID.IsZero() && !slices.ContainsFunc(fork.State.Lineage.ListSnapshots(), isOfParent)
+	return !fork.ParentID.IsZero() && !hasLayerOf(fork, fork.ParentID)
+}
+
+func hasLayerOf(fork *model.Repository, ancestor model.RepoID) bool {
+	return slices.ContainsFunc(fork.State.Lineage.ListSnapshots(), func(layer model.Snapshot) bool { return layer.Repo == ancestor })
 }
 
 // mayRetainCollectedObjects returns backupapi.FinishCall.PinsVersionZero for the backed-up record fork.

@@ -31,7 +31,7 @@ func (h *Host) selectVisibleCandidates(ctx context.Context, request *actorapi.Li
 	}
 	defer view.Release()
 	list := new(model.RefList)
-	hidden, err := view.Visibility.SelectHiddenCommits(request.Candidates)
+	hidden, err := view.Visibility.SelectHidden(request.Candidates)
 	for _, id := range request.Candidates {
 		if location, found := view.Store.Find(id); found && !hidden.Contains(location) {
 			list.Haves = append(list.Haves, id)

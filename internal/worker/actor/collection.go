@@ -98,6 +98,11 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	if keepsInherited {
 		work.Collection.FirstSeq = h.findFirstSeqWithGarbage(ctx, &stage.Repo, request, committed, input, plan)
 	}
+	if stage.ClusterVersion >= model.ClusterVersion4 {
+		if work.Collection.RemovedIDs, err = input.SampleGarbage(ctx, plan); err != nil {
+			return nil, err
+		}
+	}
 	response := newStageResponse(work)
 	response.RemovedObjectCount, response.RemovedBytes = int64(plan.Garbage.Len()), plan.GarbageBytes
 	return response, nil
@@ -227,7 +232,7 @@ func (d *effectBuilder) addCollection(ctx context.Context, work *pendingPack) er
 	}
 	// Absorbed layers may have objects that became unreachable too recently.
 	collected.change.MayLeaveGarbage = work.Collection.NewLineage != nil && !work.Collection.IsImmediate
-	collected.change.Collection = &model.CollectionChange{FirstSeq: work.Collection.FirstSeq, IsImmediate: work.Collection.IsImmediate}
+	collected.change.Collection = &model.CollectionChange{FirstSeq: work.Collection.FirstSeq, IsImmediate: work.Collection.IsImmediate, RemovedIDs: work.Collection.RemovedIDs}
 	for _, inherited := range collected.inherited.packs {
 		collected.change.Collection.InheritedBytes += inherited.Index.GetPackSize()
 	}
