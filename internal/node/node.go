@@ -249,7 +249,7 @@ func (n *node) startReplication() (err error) {
 }
 
 func (n *node) startGateway() (err error) {
-	authority := &auth.Authority{ConfirmKeys: n.placement.ConfirmKeys}
+	authority := &auth.Authority{ConfirmKeys: n.placement.ConfirmKeys, GetClusterID: n.directory.GetClusterID}
 	n.keys.Subscribe(authority.SetKeys)
 	backend := router.New(n.network, n.directory)
 	n.gateway, err = gateway.New(gateway.Config{

@@ -1,12 +1,17 @@
 package backup
 
 import (
+	"bytes"
 	"net/http"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/model"
 	"gitfleet/internal/storage/backup"
 	"gitfleet/internal/support/knownbug"
 )
@@ -18,13 +23,18 @@ func TestRestore_keepsNamespaceTokensRevokedInAClusterWithTheSameSecret(t *testi
 	for _, name := range names {
 		f.Nodes[0].CreateRepository(name)
 	}
-	var valid, revoked, revokedLater api.Token
-	for _, token := range []*api.Token{&valid, &revoked, &revokedLater} {
-		f.Nodes[0].Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "team", Access: api.AccessRead}, token)
+	secret, err := os.ReadFile(f.SecretPath)
+	require.NoError(t, err)
+	var valid, revoked, revokedLater, bound api.Token
+	for _, token := range []*api.Token{&valid, &revoked, &revokedLater} { // Before cluster version 4, tokens had no ClusterHash.
+		claims := auth.Claims{Scope: auth.NamespaceScope, Access: auth.ReadAccess, ID: model.NewTokenID(model.SystemShard), Subject: "team", ExpiresAt: time.Now().Add(time.Hour).UnixMilli()}
+		token.ID, token.Token = claims.ID.String(), auth.NewAuthority(bytes.TrimSpace(secret)).Sign(claims)
 	}
+	f.Nodes[0].Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "team", Access: api.AccessRead}, &bound)
 	f.Nodes[0].Call(http.MethodDelete, "/v1/tokens/"+revoked.ID, nil, nil)
 	f.createBackup(f.admin)
 	f.Nodes[0].Call(http.MethodDelete, "/v1/tokens/"+revokedLater.ID, nil, nil)
+	f.Nodes[1].WithToken(bound.Token).Call(http.MethodDelete, "/v1/tokens/self", nil, nil)
 
 	f.KillAll()
 	for _, node := range f.Nodes {
@@ -35,9 +45,10 @@ func TestRestore_keepsNamespaceTokensRevokedInAClusterWithTheSameSecret(t *testi
 	for _, name := range names {
 		require.Equal(t, http.StatusOK, f.Nodes[1].WithToken(valid.Token).Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
 		require.Equal(t, http.StatusUnauthorized, f.Nodes[1].WithToken(revoked.Token).Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
+		require.Equal(t, http.StatusUnauthorized, f.Nodes[1].WithToken(bound.Token).Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
 	}
 	statusCode := f.Nodes[1].WithToken(revokedLater.Token).Send(http.MethodGet, "/v1/repos/"+names[0], nil).StatusCode
-	knownbug.ExpectFailure(t, "a restore with the old secret accepts a token that was revoked after the backup", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "a restore with the old secret accepts a token from before cluster version 4 that was revoked after the backup", func(t require.TestingT) {
 		require.Equal(t, http.StatusUnauthorized, statusCode)
 	})
 }

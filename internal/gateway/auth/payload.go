@@ -8,6 +8,7 @@ import (
 )
 
 // A payload starts with scope, access, token id, repository id and expiry, and ends with the subject.
+// A namespace token has its cluster hash at the start of the repository id.
 // In an extended payload, these are between them: the family, the size of the label, the number
 // of grants, the label and the grants.
 const (
@@ -30,7 +31,11 @@ func (c *Claims) IsExtended() bool {
 func (c *Claims) appendPayload(payload []byte) []byte {
 	payload = append(payload, byte(c.Scope), byte(c.Access))
 	payload = append(payload, c.ID[:]...)
-	payload = append(payload, c.Repo[:]...)
+	repo := c.Repo
+	if c.ClusterHash != 0 {
+		binary.BigEndian.PutUint64(repo[:], c.ClusterHash)
+	}
+	payload = append(payload, repo[:]...)
 	payload = binary.BigEndian.AppendUint64(payload, uint64(c.ExpiresAt))
 	if c.IsExtended() {
 		payload = append(payload, c.Family[:]...)
@@ -52,6 +57,9 @@ func parsePayload(payload []byte, isExtended bool) Claims {
 		ID:        model.TokenID(payload[idOffset:repoOffset]),
 		Repo:      model.RepoID(payload[repoOffset:expiryOffset]),
 		ExpiresAt: int64(binary.BigEndian.Uint64(payload[expiryOffset:])),
+	}
+	if claims.Scope == NamespaceScope {
+		claims.ClusterHash, claims.Repo = binary.BigEndian.Uint64(payload[repoOffset:]), model.RepoID{}
 	}
 	rest := payload[fixedSize:]
 	if isExtended {

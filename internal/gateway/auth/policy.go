@@ -50,6 +50,8 @@ type Claims struct {
 	// Repo binds a repository token to one repository, so that it does not open a later
 	// repository with the same name.
 	Repo model.RepoID
+	// ClusterHash, unless it is 0, binds a namespace token to the cluster that stores its revocation. It needs cluster version 4.
+	ClusterHash uint64 `json:",omitempty"`
 	// ExpiresAt is in Unix milliseconds.
 	ExpiresAt int64
 	// Family is the FamilyID of the namespace token from which this token was derived, directly or

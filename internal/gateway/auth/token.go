@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"gitfleet/internal/cluster/keyring"
 	"gitfleet/internal/support/status"
 )
@@ -42,6 +44,8 @@ var ErrInvalidToken = status.Errorf(status.Unauthenticated, "the token is malfor
 
 var errOutdatedKeys = status.Errorf(status.Unavailable, "this node cannot verify the token, because it may have missed a rotation of the secret; use another node")
 
+var errUnknownCluster = status.Errorf(status.Unavailable, "this node cannot verify the token, because it has not joined a cluster; use another node")
+
 // DeriveAdminToken returns the admin token of the cluster with the given secret.
 func DeriveAdminToken(secret []byte) string {
 	return adminTokenPrefix + encoding.EncodeToString(deriveKey(secret, "gitfleet admin token 1"))
@@ -58,7 +62,9 @@ func deriveKey(secret []byte, purpose string) []byte {
 type Authority struct {
 	// ConfirmKeys, if it is set, returns once the keys include the rotations that the node may have missed.
 	ConfirmKeys func(context.Context) (hasWaited bool, err error)
-	keys        atomic.Pointer[keySet]
+	// GetClusterID, if it is set, returns the empty string until the node has joined a cluster.
+	GetClusterID func() string
+	keys         atomic.Pointer[keySet]
 }
 
 type keySet struct {
@@ -119,7 +125,7 @@ func (a *Authority) SetKeys(usable keyring.UsableKeys) {
 		keys.adminTokens = append(keys.adminTokens, adminToken{[]byte(DeriveAdminToken(key.Secret)), key.ExpiresAt})
 	}
 	if usable.Trusted != nil {
-		keys.trusted = new(Authority)
+		keys.trusted = &Authority{GetClusterID: a.GetClusterID}
 		keys.trusted.SetKeys(*usable.Trusted)
 	}
 	a.keys.Store(keys)
@@ -138,6 +144,14 @@ func (k *signingKey) selectFormat(isExtended bool) (prefix string, signers *sync
 
 // GetActiveKeyID returns the Claims.KeyID of a new token.
 func (a *Authority) GetActiveKeyID() uint32 { return a.keys.Load().signingKeys[0].id }
+
+// GetClusterHash returns the Claims.ClusterHash of a new namespace token, or 0 if the cluster is unknown.
+func (a *Authority) GetClusterHash() uint64 {
+	if a.GetClusterID == nil || a.GetClusterID() == "" {
+		return 0
+	}
+	return xxhash.Sum64String(a.GetClusterID()) | 1
+}
 
 // Sign returns the token for repository or namespace claims. Equal claims give equal tokens, for as long as the key of claims.KeyID is usable.
 func (a *Authority) Sign(claims Claims) string {
@@ -188,6 +202,13 @@ func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
 	claims, ok := keys.decodeClaims(token, isExtended, now)
 	if !ok {
 		return Claims{}, ErrInvalidToken
+	}
+	if claims.ClusterHash != 0 {
+		if clusterHash := a.GetClusterHash(); clusterHash == 0 {
+			return Claims{}, errUnknownCluster
+		} else if clusterHash != claims.ClusterHash {
+			return Claims{}, status.Errorf(status.Unauthenticated, "token %s was issued by another cluster with the same secret; create a new one", claims.ID)
+		}
 	}
 	if now.UnixMilli() >= claims.ExpiresAt {
 		return Claims{}, status.Errorf(status.Unauthenticated, "token %s expired at %s",

@@ -30,6 +30,9 @@ func drawClaims(t *rapid.T) Claims {
 		Subject:   strings.Repeat("n", rapid.IntRange(1, maxSubjectSize).Draw(t, "subject length")),
 		ExpiresAt: testTime.UnixMilli() + rapid.Int64Range(1, MaxLifetime.Milliseconds()).Draw(t, "lifetime"),
 	}
+	if claims.Scope == NamespaceScope {
+		claims.Repo = model.RepoID{}
+	}
 	if rapid.Bool().Draw(t, "is extended") {
 		claims.Family = claims.ID.FamilyID()
 		claims.Label = strings.Repeat("l", rapid.IntRange(0, api.MaxTokenLabelBytes).Draw(t, "label length"))
@@ -54,6 +57,23 @@ func TestAuthority_Verify_returnsSignedClaimsUntilExpiry(t *testing.T) {
 		require.ErrorContains(t, err, "expired")
 		_, err = NewAuthority([]byte("another secret")).Verify(token, testTime)
 		require.Equal(t, status.Unauthenticated, status.GetCode(err))
+	})
+}
+
+func TestAuthority_Verify_bindsANamespaceTokenToItsCluster(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		authority, clusterID, expected := NewAuthority(testSecret), "issuer", drawClaims(t)
+		authority.GetClusterID = func() string { return clusterID }
+		expected.Scope, expected.Repo, expected.ClusterHash = NamespaceScope, model.RepoID{}, authority.GetClusterHash()
+		token := authority.Sign(expected)
+		claims, err := authority.Verify(token, testTime)
+		require.NoError(t, err)
+		require.Equal(t, expected, claims)
+		for otherID, expectedCode := range map[string]status.Code{"other": status.Unauthenticated, "": status.Unavailable} {
+			clusterID = otherID
+			_, err = authority.Verify(token, testTime)
+			require.Equal(t, expectedCode, status.GetCode(err))
+		}
 	})
 }
 
