@@ -132,6 +132,9 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 	if err := request.Validate(); err != nil || published == nil {
 		return err
 	}
+	if c.server.config.Directory.GetClusterVersion() < model.ClusterVersion4 { // A released gateway drops the unknown key too.
+		published.SelfProtections = 0
+	}
 	c.input = map[string]string{"name": published.Name, "id": request.Import.Repo.String(), "source_id": published.Origin.Source.Repo.String()}
 	var err error
 	if !published.ParentID.IsZero() {
