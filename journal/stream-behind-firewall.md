@@ -20,5 +20,10 @@ their receiver had nothing unread, and none had arrived. A shorter stall timeout
 That costs a second call each second for a stream that is older than a second. A peer of an earlier release refuses the call, and keeps the 5 minutes.
 Tests: `TestDoHTTP_endsIfAProxyStopsForwardingOnlyTheDialsOfOnePair`, `TestDoHTTP_keepsTheStreamsOfSlowHandlersAndReaders`.
 
+An independent model-run test of that fix found that only the caller's end closed. The owner's handler stayed in `Write` and held its worker, so two stalls blocked all large archives of a 2-CPU node.
+The caller now also resets the other end, with a call on the frame connection. Test: `TestDoHTTP_endsTheHandlerOfAStalledResponse`.
+**Open:** A caller that cancels before it detects the stall sends no such call. The owner would have to poll too, which was not tried.
+`TestDoHTTP_endsTheHandlerOfAResponseThatIsClosedBeforeItsStallIsDetected` is the expected failure.
+
 The database belonged to a repository that the log after the snapshot releases. The scan can run before those entries are applied, so it
 logs `replacing a damaged repository database` although nothing is damaged.

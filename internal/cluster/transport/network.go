@@ -101,6 +101,7 @@ func NewNetwork(config Config) (*Network, error) {
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	n.streams = newStreamService(n)
 	getStreamCountsMethod.Handle(n.mux, n.streams.handleGetStreamCounts)
+	resetStreamMethod.Handle(n.mux, n.streams.handleResetStream)
 	checkTargetMethod.Handle(n.mux, n.handleCheckTarget)
 	pingMethod.HandleInline(n.mux, func(*msgp.Raw) *msgp.Raw { return nil })
 	return n, nil

@@ -15,6 +15,7 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -233,6 +234,46 @@ func TestDoHTTP_endsIfAProxyStopsForwardingOnlyTheDialsOfOnePair(t *testing.T) {
 	require.Eventually(t, func() bool { return len(result) > 0 }, time.Minute, 10*time.Millisecond)
 	require.Equal(t, status.OutcomeUnknown, status.GetCode(<-result))
 	nodes.requireStream(t)
+}
+
+// startStalledResponse pauses a proxy during an unbounded response, whose handler returns when a write fails.
+func (n *triangle) startStalledResponse(t *testing.T) (body io.ReadCloser, hasHandlerReturned func() bool) {
+	var hasReturned atomic.Bool
+	n.target.HandleHTTP("POST /unbounded", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		defer hasReturned.Store(true)
+		chunk := make([]byte, 64<<10)
+		for {
+			if _, err := w.Write(chunk); err != nil {
+				return
+			}
+		}
+	}))
+	address, pause := startProxy(t, n.target.Address())
+	n.directAddress.Store(&address)
+	waitUntilReachable(t, n.target.Peer(1))
+	response, err := postBody(t, n.caller, 2, "/unbounded", "")
+	require.NoError(t, err)
+	pause.Lock()
+	t.Cleanup(pause.Unlock)
+	return response.Body, hasReturned.Load
+}
+
+func TestDoHTTP_endsTheHandlerOfAStalledResponse(t *testing.T) {
+	t.Parallel()
+	body, hasHandlerReturned := startTriangle(t).startStalledResponse(t)
+	_, err := io.Copy(io.Discard, body)
+	require.Error(t, err)
+	require.NoError(t, body.Close())
+	require.Eventually(t, hasHandlerReturned, 30*time.Second, 10*time.Millisecond)
+}
+
+func TestDoHTTP_endsTheHandlerOfAResponseThatIsClosedBeforeItsStallIsDetected(t *testing.T) {
+	t.Parallel()
+	body, hasHandlerReturned := startTriangle(t).startStalledResponse(t)
+	require.NoError(t, body.Close())
+	knownbug.ExpectFailure(t, "a canceled response behind a stalled proxy holds its handler", func(t require.TestingT) {
+		require.Eventually(t, hasHandlerReturned, 10*time.Second, 10*time.Millisecond)
+	})
 }
 
 func TestDoHTTP_keepsTheStreamsOfSlowHandlersAndReaders(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/http"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"gitfleet/internal/support/socket"
 )
 
@@ -17,7 +19,10 @@ import (
 // maxStalledPollCount matches the time after which socket.Conn.CloseWhenUnacknowledged ends a connection.
 const maxStalledPollCount = 8
 
-var getStreamCountsMethod = NewMethod[streamID, streamCounts](172)
+var (
+	getStreamCountsMethod = NewMethod[streamID, streamCounts](172)
+	resetStreamMethod     = NewMethod[streamID, msgp.Raw](173)
+)
 
 // streamID is equal at both ends of a stream connection, also behind a proxy or relay.
 type streamID struct {
@@ -67,6 +72,18 @@ func (s *streamService) handleGetStreamCounts(_ context.Context, id *streamID) (
 	return new(getStreamCounts(stream.(*socket.SecureConn))), nil
 }
 
+func (s *streamService) handleResetStream(_ context.Context, id *streamID) (*msgp.Raw, error) {
+	if stream, found := s.accepted.Load(*id); found {
+		resetStream(stream.(*socket.SecureConn))
+	}
+	return &msgp.Raw{}, nil
+}
+
+func resetStream(stream *socket.SecureConn) {
+	stream.GetSocket().SetResetOnClose(true)
+	stream.Close()
+}
+
 // stallDetector counts the consecutive polls at which bytes were in transit and none had arrived.
 type stallDetector struct {
 	receivedBytes    uint64
@@ -86,10 +103,12 @@ func (d *stallDetector) recordPoll(local, remote streamCounts) (hasFailed bool) 
 
 // closeIfStalled polls the other end of stream through frames. Input that this process has buffered stays readable.
 func (s *streamService) closeIfStalled(ctx context.Context, frames *Conn, stream *socket.SecureConn, detector *stallDetector) {
-	remote, err := getStreamCountsMethod.Call(ctx, frames, new(getStreamID(stream)))
+	id := getStreamID(stream)
+	remote, err := getStreamCountsMethod.Call(ctx, frames, &id)
 	if err == nil && detector.recordPoll(getStreamCounts(stream), *remote) {
 		s.client.CloseIdleConnections() // A retry must not take one with the same fault.
-		stream.GetSocket().SetResetOnClose(true)
-		stream.Close()
+		resetStream(stream)
+		// The stalled path does not deliver the reset, and a handler that is blocked in Write holds its worker.
+		_, _ = resetStreamMethod.Call(context.WithoutCancel(ctx), frames, &id) // serveStream handles a timeout of frames.
 	}
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -28,4 +29,14 @@ func TestStallDetector_RecordPoll_failsOnlyIfBytesStayInTransit(t *testing.T) {
 		}
 		require.Equal(t, testCase.isStalled, hasFailed, name)
 	}
+}
+
+// docs/partial-failures.md documents the timeout.
+func TestStallDetector_RecordPoll_failsAfter9Seconds(t *testing.T) {
+	var detector stallDetector
+	elapsed := faultPollInterval
+	for !detector.recordPoll(streamCounts{ReceivedBytes: 1}, streamCounts{SentBytes: 100}) && elapsed < time.Minute {
+		elapsed += faultPollInterval
+	}
+	require.Equal(t, 9*time.Second, elapsed)
 }
