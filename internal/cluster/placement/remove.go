@@ -36,7 +36,7 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 	if len(blocked) > 0 {
 		return status.Errorf(status.Conflict, "%s wait for node %s: another of their replicas restarted or was down when it failed, so it may have "+
 			"the only copy of acknowledged writes. Start it. If its disk is lost, remove it with --accept-data-loss (accept_data_loss=true), "+
-			"which loses writes only if another disk is damaged or was restored from an old copy", describeShards(blocked), name)
+			"which loses writes only if another disk is damaged, was restored from an old copy, or was dropped by force-recover", describeShards(blocked), name)
 	}
 	return err
 }

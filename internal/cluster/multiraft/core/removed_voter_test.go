@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 )
 
 // exemptVoter repeats the exemption of removed on survivors, for which alone time passes.
@@ -94,4 +95,27 @@ func TestExemptVoter_beginsAnEpochIfAStaleDiskDropsACommittedEntry(t *testing.T)
 	g.exemptVoter(removed, stale, lagging)
 	require.NotZero(t, model.GetRecoveryEpoch(max(stale.getServingTerm(), lagging.getServingTerm())))
 	require.Empty(t, stale.values)
+}
+
+// The exemption begins a random epoch on the dropped log, which exceeds the survivor's for some seeds.
+func TestExemptVoter_onADroppedMajorityKeepsTheRecoveredHistory(t *testing.T) {
+	const seedCount = 8
+	var failedSeeds []uint64
+	for seed := range uint64(seedCount) {
+		g, first, second, survivor := startThreeVoters(t)
+		g.bootCount += seed << 8
+		g.blockLinks(survivor, first, second)
+		g.restartNodes(survivor)
+		survivor.ForceRecover()
+		g.electLeader(survivor, survivor)
+		survivor.proposeValue("kept").requireSuccess()
+		g.restartNodes(first, second)
+		g.exemptVoter(survivor, first, second)
+		g.unblockLinks()
+		g.runTicks(2 * longTicks)
+		if !slices.Contains(survivor.values, "kept") {
+			failedSeeds = append(failedSeeds, seed)
+		}
+	}
+	knownbug.ExpectFailure(t, "a forced removal revives a dropped history", func(t require.TestingT) { require.Empty(t, failedSeeds) })
 }
