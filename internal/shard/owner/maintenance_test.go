@@ -26,6 +26,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	maxInheritedGrowthBytes = testGrowthBytes
 	worker.RunIfRequested()
 	leaktest.RunTests(m)
 }
