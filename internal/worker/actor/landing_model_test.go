@@ -60,14 +60,22 @@ func (m *landingModel) getCommit(id object.ID) *modelCommit {
 	return commit
 }
 
+// collectAncestors returns every commit that tip reaches, including tip.
+func (m *landingModel) collectAncestors(tip object.ID) idSet {
+	ancestors := idSet{}
+	for pending := []object.ID{tip}; len(pending) > 0; pending = pending[1:] {
+		if id := pending[0]; !ancestors[id] {
+			ancestors[id] = true
+			pending = append(pending, m.getCommit(id).parents...)
+		}
+	}
+	return ancestors
+}
+
 // listMessages returns the message of every commit that tip reaches.
 func (m *landingModel) listMessages(tip object.ID) (messages []string) {
-	isVisited := idSet{}
-	for pending := []object.ID{tip}; len(pending) > 0; pending = pending[1:] {
-		if id := pending[0]; !isVisited[id] {
-			isVisited[id] = true
-			messages, pending = append(messages, m.getCommit(id).message), append(pending, m.getCommit(id).parents...)
-		}
+	for id := range m.collectAncestors(tip) {
+		messages = append(messages, m.getCommit(id).message)
 	}
 	return messages
 }
@@ -107,12 +115,36 @@ func (m *landingModel) pushAmendment(id object.ID) object.ID {
 	return m.pushChange(headers, m.getCommit(id).files, false)
 }
 
-// restoresRemovedFile reports whether source has a file that an ancestor of tip has and tip lacks.
-func (m *landingModel) restoresRemovedFile(tip, source object.ID) bool {
-	messages := m.listMessages(tip)
+// restoresRemovedFileByMerge reports whether source has a file that tip has removed, and a merge of the commit that added it with its copy.
+func (m *landingModel) restoresRemovedFileByMerge(tip, source object.ID) bool {
 	for name := range m.getCommit(source).files {
-		if !m.getCommit(tip).files[name] && slices.Contains(messages, "change "+strings.TrimLeft(name, "0")+"\n") {
+		if !m.getCommit(tip).files[name] && m.mergesOriginalWithCopy(tip, source, "change "+strings.TrimLeft(name, "0")+"\n") {
 			return true
+		}
+	}
+	return false
+}
+
+// mergesOriginalWithCopy reports whether source adds a merge to tip in which only one parent has an unlanded commit with message,
+// and only another has a landed one.
+func (m *landingModel) mergesOriginalWithCopy(tip, source object.ID, message string) bool {
+	landed := m.collectAncestors(tip)
+	hasExclusiveCommit := func(parent, otherParent object.ID, isLanded bool) bool {
+		excluded := m.collectAncestors(otherParent)
+		for id := range m.collectAncestors(parent) {
+			if !excluded[id] && landed[id] == isLanded && m.getCommit(id).message == message {
+				return true
+			}
+		}
+		return false
+	}
+	for id := range m.collectAncestors(source) {
+		for _, local := range m.getCommit(id).parents {
+			for _, upstream := range m.getCommit(id).parents {
+				if !landed[id] && local != upstream && hasExclusiveCommit(local, upstream, false) && hasExclusiveCommit(upstream, local, true) {
+					return true
+				}
+			}
 		}
 	}
 	return false
@@ -124,7 +156,7 @@ func (m *landingModel) landCommit(branch string, source object.ID, strategy mode
 	result, oldTip := m.repository.push(mutation).Results[0], m.tips[branch]
 	if len(result.Rejections) > 0 {
 		expectedPattern := "merge commit|merge bases"
-		if m.restoresRemovedFile(oldTip, source) {
+		if m.restoresRemovedFileByMerge(oldTip, source) {
 			expectedPattern += "|merge.* reapplies"
 		}
 		require.Regexp(m.t, expectedPattern, result.Rejections[0])
