@@ -26,6 +26,8 @@ type contentWorker struct {
 	failures    []error
 	requestURIs []string
 	openCount   atomic.Int32
+	// nextReadDelay is the duration of the next read of any response.
+	nextReadDelay time.Duration
 }
 
 type workerBody struct {
@@ -38,6 +40,8 @@ func (b *workerBody) Read(buffer []byte) (int, error) {
 	if b.isClosed.Load() {
 		return 0, io.ErrClosedPipe
 	}
+	time.Sleep(b.worker.nextReadDelay)
+	b.worker.nextReadDelay = 0
 	return b.source.Read(buffer)
 }
 
@@ -99,6 +103,31 @@ func TestResumingBody_releasesTheWorkerOfAStalledReader(t *testing.T) {
 			require.Equal(t, "/archive?ref=1&ref=main", worker.requestURIs[1], name)
 		})
 	}
+}
+
+// The limits are those of docs/isolation.md: 10 s, or four times the duration of the last skip if that is longer.
+func TestResumingBody_releasesEachResponseAtItsLagLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		worker := &contentWorker{content: []byte("abcde"), pinnedQuery: "ref=1"}
+		response, err := openResumingResponse(t.Context(), worker.sendRequest, "/archive?ref=main")
+		require.NoError(t, err)
+		defer response.Body.Close()
+		for index, step := range []struct{ skipDuration, expectedLimit time.Duration }{
+			{0, 10 * time.Second},
+			{2 * time.Second, 10 * time.Second},
+			{7 * time.Second, 28 * time.Second},
+			{3 * time.Second, 12 * time.Second},
+		} {
+			worker.nextReadDelay = step.skipDuration
+			actual, err := io.ReadAll(io.LimitReader(response.Body, 1))
+			require.NoError(t, err)
+			require.Equal(t, worker.content[index:index+1], actual)
+			time.Sleep(step.expectedLimit - time.Millisecond)
+			require.EqualValues(t, 1, worker.openCount.Load(), "response %d was closed before %v", index, step.expectedLimit)
+			time.Sleep(2 * time.Millisecond)
+			require.Zero(t, worker.openCount.Load(), "response %d is open after %v", index, step.expectedLimit)
+		}
+	})
 }
 
 func TestResumingBody_repeatsOnlyThePinnedRequestOfASlowReader(t *testing.T) {
