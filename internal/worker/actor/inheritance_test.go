@@ -144,6 +144,24 @@ func TestHost_loadInheritance_keepsMergedRefsResident(t *testing.T) {
 	require.Empty(t, collectRefs(r.forkWithoutRefs().openView()))
 }
 
+// measureLayerAllocation returns the bytes that loadLayer allocates in a new exclusive host after the payload of snapshot has arrived.
+func (n *testNode) measureLayerAllocation(snapshot model.Snapshot) int {
+	n.restartHosts()
+	var before, after runtime.MemStats
+	n.mux.InterceptHandlers(func(ctx context.Context, methodID uint8, _ any, runHandler func(context.Context) error) error {
+		if methodID == actorapi.GetLayer.GetID() {
+			defer runtime.ReadMemStats(&before)
+		}
+		return runHandler(ctx)
+	})
+	require.NoError(n.t, n.exclusiveHost.RunCall(n.t.Context(), func(ctx context.Context) error {
+		_, err := n.exclusiveHost.loadLayer(ctx, snapshot)
+		return err
+	}))
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
+
 // The OOM kill needs a cgroup and depends on the garbage collector, so this sums the memory that the last load needs.
 func TestHost_loadInheritance_fitsRenamedRefsInAnExclusiveWorker(t *testing.T) {
 	const runtimeBytes = 80 << 20 // GOMEMLIMIT of an exclusive worker.
@@ -179,13 +197,9 @@ func TestHost_loadInheritance_fitsRenamedRefsInAnExclusiveWorker(t *testing.T) {
 	}, &r.state)
 	require.NoError(t, err)
 	require.Len(t, inherited.layers, 3)
-	payload := layer.Encode(inherited.layers[2].ComputeDelta(new(layer.Layer)))
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	_, err = new(layer.Layer).ApplyEncodedDelta(payload)
-	runtime.ReadMemStats(&after)
-	require.NoError(t, err)
-	// The payload coexists first with its frame, and then with what the decoder allocates.
-	loadBytes := len(payload) + max(len(payload), int(after.TotalAlloc-before.TotalAlloc))
+	payloadBytes := len(layer.Encode(inherited.layers[2].ComputeDelta(new(layer.Layer))))
+	node.observeLayerRequest = nil
+	// The payload coexists first with its frame, and then with what loadLayer allocates.
+	loadBytes := payloadBytes + max(payloadBytes, node.measureLayerAllocation(r.state.Lineage.Ancestors[2]))
 	require.LessOrEqual(t, retainedBytes+int64(loadBytes), int64(runtimeBytes))
 }
