@@ -46,4 +46,6 @@ func checkReadWithHungDatabase(t *testing.T, readName string) {
 	}()
 	require.Eventually(t, func() bool { return len(result) > 0 }, time.Minute, 10*time.Millisecond)
 	require.NoError(t, <-result)
+	// The gauge is set after the node has begun to refuse requests.
+	require.Eventually(t, func() bool { return owner.ReadMetric("gitfleet_node_faulty") == 1 }, time.Minute, 10*time.Millisecond)
 }
