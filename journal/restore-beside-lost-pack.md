@@ -6,3 +6,4 @@
 - **Fix:** An export says whether its version has an extent that is marked as lost. An owner of an earlier release omits that key.
 - **Test:** `TestRestore_namesTheForkThatInheritsALostPack`.
 - **Cost:** One scan of a repository's extent rows for each export. The restore still does not check a present repository's own packs.
+- **Open:** The baseline itself therefore counts as present, which the same test shows as an expected failure. No fix has been tried. `beginImport` could return `HasLostExtent` of the holder to `recordTakenName`.

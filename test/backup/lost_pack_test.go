@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/storage/backup"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -46,6 +47,9 @@ func TestRestore_namesTheForkThatInheritsALostPack(t *testing.T) {
 	f.WaitUntilHealthy()
 
 	report := f.restoreBackup(f.admin, backup.RestoreOptions{})
+	knownbug.ExpectFailure(t, "a repository that has lost its own pack counts as present", func(t require.TestingT) {
+		require.EqualValues(t, 1, report.PresentCount, "only team/early is intact")
+	})
 	require.Len(t, report.Failures, 1)
 	require.Equal(t, "team/late", report.Failures[0].Name)
 	require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/late"))
