@@ -87,6 +87,8 @@ func TestUpgrade_repositoryWithAnOverlongRefCanBeFetched(t *testing.T) {
 		commit := target.CommitFile("a", nil)
 		target.RunGit("push", d.node.GetRemote(target.Name), "main", "main:"+overlongRef)
 		restartWithCurrentBinary(d)
+		target.CommitFile("b", nil)
+		target.RunGit("push", d.node.GetRemote(target.Name), "main")
 
 		fetchArguments := []string{"fetch", d.node.GetRemote(target.Name), "refs/heads/*:refs/remotes/origin/*"}
 		for _, version := range []string{"0", "2"} {
@@ -95,6 +97,9 @@ func TestUpgrade_repositoryWithAnOverlongRefCanBeFetched(t *testing.T) {
 			alias := target.RunGit("for-each-ref", "--format=%(refname:lstrip=3)", "refs/remotes/origin/x*")
 			target.RunGit("fetch", d.node.GetRemote(target.Name), "refs/heads/"+alias)
 			require.Equal(t, commit, target.RunGit("rev-parse", "FETCH_HEAD"))
+			target.RunGit("clone", "--shallow-exclude="+overlongRef, d.node.GetRemote(target.Name), "full-name"+version)
+			_, err := target.TryGit("-c", "protocol.version="+version, "clone", "--shallow-exclude="+alias, d.node.GetRemote(target.Name), "alias"+version)
+			knownbug.ExpectFailure(t, "--shallow-exclude does not resolve the alias of an overlong ref", func(t require.TestingT) { require.NoError(t, err) })
 		}
 		target.RunGit("fetch", d.node.GetRemote(target.Name), overlongRef+":refs/heads/short")
 		target.RunGit("clone", "--mirror", d.node.GetRemote(target.Name), "mirror")

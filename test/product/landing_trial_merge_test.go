@@ -1,0 +1,74 @@
+package product
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/knownbug"
+)
+
+func TestLandingTrialMerge(t *testing.T) {
+	startFixture(t).runSubtests(map[string]func(*fixture, string){
+		"binary":   testLandingAcceptsARegeneratedLargeBinary,
+		"sibling":  testLandingAcceptsSiblingEditsOfALargeText,
+		"basename": testLandingKeepsARevertInAFilePairedByBaseName,
+	})
+}
+
+func testLandingAcceptsARegeneratedLargeBinary(f *fixture, namespace string) {
+	name, padding := namespace+"/app", strings.Repeat("\x00", 4<<20)
+	f.createWithLines(name)
+	w := f.cloneRepository(name)
+	f.appendFile(name, "other", []byte("other"))
+	w.CommitFile("lines", []byte(padding+"original"))
+	landHead(w)
+	f.appendFile(name, "lines", []byte(padding+"upstream"))
+	w.RunGit("pull", "--no-rebase", "--no-commit", "--strategy-option=theirs")
+	w.CommitFile("lines", []byte(padding+"regenerated"))
+	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
+	knownbug.ExpectFailure(f.t, "a merge that regenerates a binary above 4 MiB is refused without a revert", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func testLandingAcceptsSiblingEditsOfALargeText(f *fixture, namespace string) {
+	name, padding := namespace+"/app", strings.Repeat("x", 4<<20)
+	f.createWithLines(name)
+	f.appendFile(name, "lines", []byte(formatNumberedLines()+padding))
+	w := f.cloneRepository(name)
+	w.CommitFile("staged", []byte("staged"))
+	w.RunGit("push", "origin", "HEAD:refs/heads/staging")
+	w.RunGit("reset", "--hard", "HEAD~")
+	f.appendFile(name, "other", []byte("other"))
+	w.CommitFile("lines", []byte(formatNumberedLines(5)+padding))
+	landHead(w)
+	w.RunGit("push", "origin", "HEAD:refs/land/staging")
+	f.appendFile(name, "lines", []byte(formatNumberedLines(5, 10)+padding))
+	w.RunGit("fetch")
+	w.RunGit("reset", "--hard", "origin/staging")
+	w.CommitFile("lines", []byte(formatNumberedLines(5, 15)+padding))
+	w.RunGit("pull", "--no-rebase", "--no-edit")
+	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
+	knownbug.ExpectFailure(f.t, "a merge of two copies that edit a text above 4 MiB is refused without a revert", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func testLandingKeepsARevertInAFilePairedByBaseName(f *fixture, namespace string) {
+	name := namespace + "/app"
+	f.createWithLines(name)
+	w := f.cloneRepository(name)
+	f.appendFile(name, "other", []byte("other"))
+	w.CommitFile("lines", []byte(formatNumberedLines(5)))
+	landHead(w)
+	upstream := f.cloneRepository(name)
+	upstream.CommitFile("lines", []byte(formatNumberedLines()))
+	upstream.RunGit("rm", "lines")
+	upstream.CommitFile("lib/lines", []byte(formatNumberedLines(15, 16)))
+	upstream.CommitFile("lib/copy", []byte(formatNumberedLines(15)))
+	upstream.RunGit("push")
+	w.RunGit("pull", "--no-rebase", "--no-edit")
+	require.Contains(f.t, w.RunGit("show", "HEAD:lib/lines"), "edited line 5")
+	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
+	knownbug.ExpectFailure(f.t, "a merging pull restores a reverted change in a file that Git pairs by base name", func(t require.TestingT) {
+		require.ErrorContains(t, err, "reapplies")
+	})
+}
