@@ -3,6 +3,7 @@ package owner
 import (
 	"context"
 	"fmt"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -10,7 +11,12 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-const maxKeptLineages, maxRefusedFlattenings = 256, 16384
+const (
+	maxKeptLineages, maxRefusedFlattenings = 256, 16384
+	// maxCollectionWait and maxFlatteningAttempts bound the delay of a fork by collections of its parent.
+	maxCollectionWait     = 3 * time.Second
+	maxFlatteningAttempts = 8
+)
 
 // keptLineageCache has the lists of over actorapi.MaxAncestors layers that need no flattening, so that a burst of forks calls no worker.
 type keptLineageCache = lru.Cache[string, struct{}]
@@ -48,8 +54,32 @@ func (l leader) flattenBeforeFork(ctx context.Context, parent *model.RepoState) 
 		l.service.keptLineages.Add(key, struct{}{})
 		return
 	}
+	// A collection excludes the flattening, and another one can start before the compaction does.
+	collectionContext, cancel := context.WithTimeout(ctx, maxCollectionWait)
+	defer cancel()
+	for attempt := 0; attempt < maxFlatteningAttempts && l.waitForCollection(collectionContext, parent.ID); attempt++ {
+		select {
+		case result := <-l.startCompaction(parent.ID, minorCompaction):
+			current, err := l.replica.GetLiveRepository(parent.ID)
+			if result.Err != nil || err != nil || len(current.State.Lineage.Ancestors) < len(parent.Lineage.Ancestors) || l.isFlatteningRefused(current) {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// waitForCollection returns false if ctx ends before the running collection of id does.
+func (l leader) waitForCollection(ctx context.Context, id model.RepoID) bool {
+	running, found := l.shard.collections.Load(id)
+	if !found {
+		return true
+	}
 	select {
-	case <-l.startCompaction(parent.ID, minorCompaction):
+	case <-running.(*runningCollection).finished:
+		return true
 	case <-ctx.Done():
+		return false
 	}
 }

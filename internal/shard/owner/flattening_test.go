@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // testGrowthBytes replaces the growth limit of 1 GiB. TestMain sets it, because the workers are separate processes.
@@ -74,4 +75,29 @@ func TestOwner_keepsTheLineageAfterAFlatteningAboveTheGrowthLimit(t *testing.T) 
 	require.NoError(t, runCompaction())
 	require.Len(t, c.findRepository(fork).State.Lineage.Ancestors, 1, "a larger quota permits the flattening")
 	require.Equal(t, "pushed", c.readFile(fork, tip))
+}
+
+// The purge of a parent starts a collection of its fork, so in a chain of short-lived repositories each fork can meet one.
+func TestFork_flattensItsParentAfterARunningCollection(t *testing.T) {
+	t.Parallel()
+	const shard = 2
+	c := startRoutedCluster(t)
+	l := c.waitForLeader(shard)
+	newest, tip := c.createWithCommit()
+	for level := range actorapi.MaxAncestors + 1 {
+		newest = c.createRepository(shardapi.CreateRequest{Target: c.newTarget(shard), Parent: new(newest)})
+		tip = c.requirePush(newCommitPush(newest, tip, fmt.Sprint(level)))
+	}
+	id, running := c.findRepository(newest).State.ID, &runningCollection{finished: make(chan struct{})}
+	l.shard.collections.Store(id, running)
+	go func() {
+		select {
+		case running.finished <- struct{}{}: // The fork is waiting.
+		case <-t.Context().Done():
+		}
+		l.shard.collections.Delete(id)
+		close(running.finished)
+	}()
+	fork := c.createRepository(shardapi.CreateRequest{Target: c.newTarget(shard), Parent: &newest})
+	require.Len(t, c.findRepository(fork).State.Lineage.Ancestors, 2)
 }

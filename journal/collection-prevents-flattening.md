@@ -1,0 +1,8 @@
+# A running collection kept a fork from flattening its parent
+
+- **Found by** `TestGC_countsADescendantThatHasCopiedTheRemovedObjects`, which failed once with the race detector on a busy machine.
+- **Symptom:** A chain of 19 forks kept all 17 purged ancestors.
+- **Cause, from the code:** The purge of a parent starts a collection of its fork, which excludes a flattening. A fork that arrived meanwhile inherited the long lineage, and its own fork could meet the same race.
+- **Fix:** The fork waits for the collection, and then for the flattening.
+- **Test:** `TestFork_flattensItsParentAfterARunningCollection`.
+- **Cost:** Such a fork waits up to 3 s longer. After that it inherits the long lineage, which a later fork flattens.
