@@ -12,8 +12,8 @@ import (
 // dedicatedWorkers gives each active actor a worker, and so a cgroup, of its own. A new
 // actor takes over the least recently used idle worker instead of starting a process.
 //
-// It is off by default because it costs more CPU per operation and keeps far fewer actors
-// active. Turn it on when one repository must not be able to restart another's actor.
+// It is off by default because a call that waits keeps a whole worker, which delays other
+// repositories. Turn it on when one repository must not be able to restart another's actor.
 // See journal/worker-pool.md.
 type dedicatedWorkers struct {
 	// queue admits as many calls as there are workers, so each finds one idle or its own.
@@ -43,7 +43,7 @@ func newDedicatedWorkers(processes *supervisor, config settings, count int) *ded
 
 func (d *dedicatedWorkers) acquireLease(ctx context.Context, chosen route) (acquired lease, err error) {
 	chosen.key.Family = 0
-	if acquired.call, err = acquirePermit(ctx, d.queue, scheduler.Request{Key: chosen.key}); err != nil {
+	if acquired.call, err = acquirePermit(ctx, d.queue, scheduler.Request{Key: chosen.key, IsLong: chosen.isLong}); err != nil {
 		return lease{}, err
 	}
 	w := d.assignWorker(chosen.repo)

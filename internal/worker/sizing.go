@@ -7,10 +7,9 @@ import (
 )
 
 const (
-	maxDefaultDedicatedCount = 128
-	maxInitialSharedCount    = 32
-	maxDefaultSharedCount    = 128
-	maxExclusiveCount        = 256
+	maxInitialSharedCount = 32
+	maxDefaultSharedCount = 128
+	maxExclusiveCount     = 256
 	// reservedExclusiveCount gives each exclusive queue two long calls before shared workers are added.
 	reservedExclusiveCount = 3*exclusiveQueueCount + 2
 	maxLongCallCount       = 8
@@ -32,13 +31,13 @@ func ComputeCounts(memoryBytes int64, coreCount, workerCount, actorsPerWorker in
 	// Workers use less than half of the CPU time of a node, and fewer of them batch more calls.
 	busyCount := max(coreCount/2, 2)
 	keptCount := max(min(totalCount/2, totalCount-exclusiveQueueCount), 1)
+	initialCount := min(busyCount, maxInitialSharedCount, keptCount)
+	maxCount := max(min(totalCount/3, totalCount-reservedExclusiveCount, maxDefaultSharedCount), initialCount)
 	if actorsPerWorker == 1 {
-		counts.Shared = min(busyCount, maxLongCallCount, max(keptCount/4, 1))
-		counts.minShared = counts.Shared
-		counts.Dedicated = cmp.Or(workerCount, min(maxDefaultDedicatedCount, max(keptCount-counts.Shared, 1)))
+		counts.Shared = min(busyCount, maxLongCallCount, max(maxCount/4, 1))
+		counts.minShared, counts.Dedicated = counts.Shared, cmp.Or(workerCount, max(maxCount-counts.Shared, 1))
 	} else {
-		counts.minShared = cmp.Or(workerCount, min(busyCount, maxInitialSharedCount, keptCount))
-		counts.Shared = cmp.Or(workerCount, max(min(totalCount/3, totalCount-reservedExclusiveCount, maxDefaultSharedCount), counts.minShared))
+		counts.minShared, counts.Shared = cmp.Or(workerCount, initialCount), cmp.Or(workerCount, maxCount)
 	}
 	counts.Exclusive = min(max(totalCount-counts.Shared-counts.Dedicated, exclusiveQueueCount), maxExclusiveCount)
 	// The upload queue has twice as many long calls as the others.
