@@ -17,7 +17,6 @@ func (n *node) startHealthMonitor() error {
 	connections := health.StartConnectionProbe(ctx, n.network)
 	monitor := health.NewMonitor(health.Config{
 		Network: n.network, Directory: n.directory, ListPeers: n.directory.ListPeers, OnChange: n.applyHealth,
-		GetExtentStall: health.StartFailureProbe(ctx, n.extents.CheckDirectories).GetStall, IsNeededForQuorum: n.directory.IsNeededForQuorum,
 		Resources: []health.Resource{
 			{Name: "disk", GetStall: disk.GetStall}, {Name: "workers", GetStall: n.workers.GetStall},
 			{Name: "connections", GetStall: connections.GetStall}, {Name: "databases", GetStall: n.fileProbe.GetStall},

@@ -1,7 +1,6 @@
 package largepush
 
 import (
-	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -20,16 +20,26 @@ func TestUnwritableExtentDirectory_movesTheLeadership(t *testing.T) {
 	cluster.Nodes[0].CreateRepository(repositoryName)
 	cluster.WaitUntilBalanced()
 	owner, source := cluster.GetOwner(repositoryName), testcluster.NewWorkTree(t)
+	remote := cluster.Nodes[(owner.Index+1)%len(cluster.Nodes)].GetRemote(repositoryName)
+	source.CommitFile("large", testcluster.GenerateBytes(1, 2<<20))
+	pushCommit := func() error {
+		_, err := source.TryGit("push", remote, "main")
+		return err
+	}
 	path := filepath.Join(owner.DataDirectory, "blobs")
 	require.NoError(t, os.WriteFile(path+".file", nil, 0o600))
-	exchangePaths := func(expectsReady bool) {
+	exchangePaths := func() {
 		require.NoError(t, unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, path+".file", unix.RENAME_EXCHANGE))
-		require.Eventually(t, func() bool {
-			return (owner.TryCall(http.MethodGet, "/readyz", nil, nil) == nil) == expectsReady
-		}, time.Minute, 10*time.Millisecond)
 	}
-	exchangePaths(false)
-	source.CommitFile("large", testcluster.GenerateBytes(1, 2<<20))
-	source.RunGit("push", cluster.Nodes[(owner.Index+1)%len(cluster.Nodes)].GetRemote(repositoryName), "main")
-	exchangePaths(true)
+
+	exchangePaths()
+	demotionTimeout := time.After(15 * time.Second) // A faulty node would have lost its vote by then.
+	err := pushCommit()                             // The gateway retries for longer than a failover takes.
+	knownbug.ExpectFailure(t, "a node that cannot store extents stays leader", func(t require.TestingT) { require.NoError(t, err) })
+
+	// The owner must still vote, or the shard loses its quorum with the next node.
+	<-demotionTimeout
+	cluster.Nodes[(owner.Index+2)%len(cluster.Nodes)].Kill()
+	exchangePaths()
+	testcluster.WaitUntil(t, pushCommit)
 }

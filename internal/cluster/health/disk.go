@@ -24,30 +24,13 @@ const (
 // reads a file there, repeatedly until ctx ends.
 func StartDiskProbe(ctx context.Context, directory string) *Probe {
 	return startProbe(ctx, diskProbeInterval, func() {
-		retryDeviceFailures(ctx, func() error { return rewriteFile(filepath.Join(directory, probeFileName)) })
-	})
-}
-
-// StartFailureProbe measures for how long check has been failing. Unlike in StartDiskProbe, a slow success is no stall.
-func StartFailureProbe(ctx context.Context, check func() error) *Probe {
-	probe := &Probe{}
-	go func() {
-		for wait.Sleep(ctx, wait.GetAlignedDelay(diskProbeInterval)) {
-			if isDeviceFailure(check()) {
-				probe.runOperation(ctx, func() { retryDeviceFailures(ctx, check) })
+		// A failure lasts, as a stall, until an attempt succeeds. A full disk can still be read.
+		for isDeviceFailure(rewriteFile(filepath.Join(directory, probeFileName))) {
+			if !wait.Sleep(ctx, diskProbeInterval) {
+				return
 			}
 		}
-	}()
-	return probe
-}
-
-// retryDeviceFailures makes a failure last, as a stall, until operation succeeds. A full disk can still be read.
-func retryDeviceFailures(ctx context.Context, operation func() error) {
-	for isDeviceFailure(operation()) {
-		if !wait.Sleep(ctx, diskProbeInterval) {
-			return
-		}
-	}
+	})
 }
 
 func isDeviceFailure(err error) bool {

@@ -21,9 +21,7 @@ import (
 // testNode is a monitor whose ticks and stall the test controls.
 type testNode struct {
 	*Monitor
-	stall             atomic.Int64
-	extentStall       time.Duration
-	isNeededForQuorum bool
+	stall atomic.Int64
 }
 
 func startNodes(t *testing.T, count int) (nodes []*testNode) {
@@ -35,7 +33,6 @@ func startNodes(t *testing.T, count int) (nodes []*testNode) {
 			ListPeers: func() []model.NodeID {
 				return slices.DeleteFunc(cluster.ListLiveNodes(), func(peer model.NodeID) bool { return peer == self })
 			},
-			GetExtentStall: func() time.Duration { return node.extentStall }, IsNeededForQuorum: func() bool { return node.isNeededForQuorum },
 			Resources: []Resource{{Name: "disk", GetStall: func() time.Duration { return time.Duration(node.stall.Load()) }}},
 		})
 		nodes = append(nodes, node)
@@ -94,29 +91,6 @@ func TestMonitor_toleratesStallIfPeersDoNotAnswer(t *testing.T) {
 	nodes[1].config.Network.Close()
 	for range windowTicks {
 		require.False(t, nodes[0].tickWithStall(time.Hour))
-	}
-}
-
-func TestMonitor_extentFaultLastsOnlyWhileEveryPeerIsHealthy(t *testing.T) {
-	for name, change := range map[string]func(node, peer *testNode){
-		"stall ends":            func(node, _ *testNode) { node.extentStall = 0 },
-		"peer is lost":          func(node, _ *testNode) { node.isNeededForQuorum = true },
-		"peer is silent":        func(_, peer *testNode) { peer.config.Network.Close() },
-		"peer shares the stall": func(_, peer *testNode) { peer.extentStall = time.Hour },
-	} {
-		t.Run(name, func(t *testing.T) {
-			nodes := startNodes(t, 5)
-			node, peer := nodes[0], nodes[1]
-			node.extentStall = minFaultStall - tickInterval
-			require.False(t, node.tickWithStall(0))
-			node.extentStall = minFaultStall
-			node.tickUntilFaulty(t, 0)
-			change(node, peer)
-			for tick := range 2 * windowTicks {
-				require.False(t, peer.tickWithStall(0))
-				require.False(t, node.tickWithStall(0) && tick >= comparisonTicks)
-			}
-		})
 	}
 }
 

@@ -28,6 +28,4 @@ type empty struct{}
 type stalls struct {
 	Current time.Duration `msg:"c"`
 	Recent  time.Duration `msg:"r"`
-	// Extents is the result of Config.GetExtentStall. Release 5c1499f omits it.
-	Extents time.Duration `msg:"e"`
 }

@@ -112,16 +112,13 @@ func (z empty) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z stalls) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 2
 	// string "c"
-	o = append(o, 0x83, 0xa1, 0x63)
+	o = append(o, 0x82, 0xa1, 0x63)
 	o = msgp.AppendDuration(o, z.Current)
 	// string "r"
 	o = append(o, 0xa1, 0x72)
 	o = msgp.AppendDuration(o, z.Recent)
-	// string "e"
-	o = append(o, 0xa1, 0x65)
-	o = msgp.AppendDuration(o, z.Extents)
 	return
 }
 
@@ -155,12 +152,6 @@ func (z *stalls) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Recent")
 				return
 			}
-		case "e":
-			z.Extents, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Extents")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -175,6 +166,6 @@ func (z *stalls) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z stalls) Msgsize() (s int) {
-	s = 1 + 2 + msgp.DurationSize + 2 + msgp.DurationSize + 2 + msgp.DurationSize
+	s = 1 + 2 + msgp.DurationSize + 2 + msgp.DurationSize
 	return
 }

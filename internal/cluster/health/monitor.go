@@ -60,10 +60,6 @@ type Config struct {
 	Resources []Resource
 	// ListPeers returns the other nodes with which this one compares its stalls.
 	ListPeers func() []model.NodeID
-	// GetExtentStall returns for how long the node has been unable to store extents. Such a node serves
-	// most requests, so it is faulty only while every peer is healthy and IsNeededForQuorum is false.
-	GetExtentStall    func() time.Duration
-	IsNeededForQuorum func() bool
 	// OnChange is called when a fault begins or ends, after the network has been told.
 	OnChange func(isHealthy bool)
 }
@@ -77,10 +73,8 @@ type Monitor struct {
 	isFaulty bool
 	// isRecurring is set if the present fault began within windowTicks of the end of the previous one.
 	isRecurring bool
-	// hasExtentFault is set if GetExtentStall has caused the present fault.
-	hasExtentFault bool
 	// Before the tick recurrenceEndTick, a new fault is recurring.
-	tick, nextComparisonTick, nextExtentComparisonTick, recurrenceEndTick int
+	tick, nextComparisonTick, recurrenceEndTick int
 }
 
 // NewMonitor returns a monitor that answers its peers. It decides nothing before Run.
@@ -102,8 +96,6 @@ func (m *Monitor) runTick(ctx context.Context) {
 	m.tick++
 	own, stalled := m.measureStalls()
 	switch {
-	case m.hasExtentFault || !m.isFaulty && own.Current < minFaultStall && own.Extents >= minFaultStall:
-		m.updateExtentFault(ctx, own.Extents)
 	case m.isFaulty && own.Current < minFaultStall && (!m.isRecurring || own.Recent < minFaultStall):
 		m.recurrenceEndTick = m.tick + windowTicks
 		m.setFault("")
@@ -111,42 +103,9 @@ func (m *Monitor) runTick(ctx context.Context) {
 		m.nextComparisonTick = m.tick + comparisonTicks
 		if m.canPeersTakeOver(ctx, own.Current) {
 			m.isRecurring = m.tick < m.recurrenceEndTick
-			m.setFault(m.formatFault(stalled))
+			m.setFault(fmt.Sprintf("node %s makes no progress on its %s", m.config.Directory.GetNodeName(m.config.Network.Self()), stalled))
 		}
 	}
-}
-
-func (m *Monitor) formatFault(resource string) string {
-	return fmt.Sprintf("node %s makes no progress on its %s", m.config.Directory.GetNodeName(m.config.Network.Self()), resource)
-}
-
-// updateExtentFault keeps comparing during the fault, because the peers may get the same stall later.
-func (m *Monitor) updateExtentFault(ctx context.Context, stall time.Duration) {
-	if stall > 0 && m.tick < m.nextExtentComparisonTick {
-		return
-	}
-	m.nextExtentComparisonTick = m.tick + comparisonTicks
-	m.hasExtentFault = stall > 0 && m.areAllPeersHealthy(ctx)
-	if m.hasExtentFault && !m.isFaulty {
-		m.setFault(m.formatFault("extents"))
-	} else if !m.hasExtentFault && m.isFaulty {
-		m.nextExtentComparisonTick = m.tick + windowTicks
-		m.setFault("")
-	}
-}
-
-func (m *Monitor) areAllPeersHealthy(ctx context.Context) bool {
-	answers, peerCount := m.fetchPeerStalls(ctx)
-	return peerCount > 0 && len(answers) == peerCount && !m.config.IsNeededForQuorum() &&
-		!slices.ContainsFunc(answers, func(answer stalls) bool { return answer.Extents > 0 || answer.Recent >= minFaultStall })
-}
-
-// fetchPeerStalls omits the peers that do not answer.
-func (m *Monitor) fetchPeerStalls(ctx context.Context) (answers []stalls, peerCount int) {
-	peers := m.config.ListPeers()
-	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
-	defer cancel()
-	return getStallsMethod.CallEach(ctx, m.config.Network, peers, &empty{}), len(peers)
 }
 
 // measureStalls also returns the name of the resource with the longest current stall.
@@ -160,8 +119,6 @@ func (m *Monitor) measureStalls() (own stalls, stalled string) {
 			own.Current, stalled = current, resource.Name
 		}
 	}
-	own.Extents = m.config.GetExtentStall()
-	stallGauge.WithLabelValues("extents").Set(own.Extents.Seconds())
 	m.stalls.Store(new(own))
 	return own, stalled
 }
@@ -169,9 +126,12 @@ func (m *Monitor) measureStalls() (own stalls, stalled string) {
 // canPeersTakeOver reports whether most peers answer, and have had no recent stall that is
 // comparable to ownStall. A faulty peer does not answer.
 func (m *Monitor) canPeersTakeOver(ctx context.Context, ownStall time.Duration) bool {
-	answers, peerCount := m.fetchPeerStalls(ctx)
+	peers := m.config.ListPeers()
+	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
+	defer cancel()
+	answers := getStallsMethod.CallEach(ctx, m.config.Network, peers, &empty{})
 	healthy := slices.DeleteFunc(answers, func(answer stalls) bool { return answer.Recent > ownStall/peerStallFactor })
-	return len(healthy) > peerCount/2
+	return len(healthy) > len(peers)/2
 }
 
 func (m *Monitor) setFault(fault string) {

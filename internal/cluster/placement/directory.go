@@ -120,20 +120,6 @@ func (d *Directory) ListPeers() []model.NodeID {
 	return peers[:min(len(peers), substitutePeerCount)]
 }
 
-// IsNeededForQuorum reports whether a shard of this node has fewer than two other live replicas that are not joining.
-func (d *Directory) IsNeededForQuorum() bool {
-	view := d.view.Load()
-	return slices.ContainsFunc(view.localShards, func(shard model.ShardID) bool {
-		liveCount := 0
-		for _, node := range view.Shards[shard].ListHolders() {
-			if node != d.self && view.GetNode(node).Liveness == plan.Live && !slices.Contains(view.Shards[shard].Joining, node) {
-				liveCount++
-			}
-		}
-		return liveCount < 2
-	})
-}
-
 // ResolveAddress returns the peer address of a node.
 func (d *Directory) ResolveAddress(id model.NodeID) (address string, found bool) {
 	identity, found := d.getIdentity(id)
