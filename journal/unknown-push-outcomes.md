@@ -25,8 +25,7 @@ One case cannot be decided. Two advertisements and two identical POSTs with one 
 A rejection would be false for the second, so the outcome stays unknown. `TestPush_loserOfAnIdenticalUpdateWithTheSameTokenIsRejected` is an expected failure.
 
 A landing whose branch is rewound between its advertisement and its POST can still get an unknown outcome: if its token has landed that commit
-before. [Other landings are decided](rewound-landing-outcome.md).
-`TestPush_repeatedLandingSucceedsIfItsBranchIsRewoundMeanwhile` is an expected failure.
+before, that cannot be decided. [An attempt to decide other landings](rewound-landing-outcome.md) failed.
 
 ## Trusting an unused advertisement
 

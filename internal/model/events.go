@@ -9,8 +9,6 @@ type RefEvent struct {
 	// Attributions divides Updates among the pushes, in order. It is empty before cluster version 3,
 	// and for the first refs of a fork.
 	Attributions Attributions `msg:"a,omitempty"`
-	// SourceHashes is empty before cluster version 4.
-	SourceHashes SourceHashes `msg:"s,omitempty"`
 }
 
 // Pusher is the token of a push. The zero value is the admin token.
@@ -33,10 +31,6 @@ type Attribution struct {
 
 // Attributions has one element for each push of an effect that changed a ref.
 type Attributions []Attribution
-
-// SourceHashes has, for a prefix of the Attributions of an effect, a hash of the source commits of each
-// push's landings, which may be none. No element is 0.
-type SourceHashes []uint32
 
 // FeedEvent is an event of a namespace's feed.
 type FeedEvent struct {

@@ -3180,16 +3180,12 @@ func (z *Ref) Msgsize() (s int) {
 func (z *RefEvent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Attributions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
-	}
-	if z.SourceHashes == nil {
-		zb0001Len--
-		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3230,14 +3226,6 @@ func (z *RefEvent) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Attributions", za0002)
 					return
 				}
-			}
-		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "s"
-			o = append(o, 0xa1, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.SourceHashes)))
-			for za0003 := range z.SourceHashes {
-				o = msgp.AppendUint32(o, z.SourceHashes[za0003])
 			}
 		}
 	}
@@ -3332,25 +3320,6 @@ func (z *RefEvent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "s":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SourceHashes")
-				return
-			}
-			if cap(z.SourceHashes) >= int(zb0005) {
-				z.SourceHashes = (z.SourceHashes)[:zb0005]
-			} else {
-				z.SourceHashes = make(SourceHashes, zb0005)
-			}
-			for za0003 := range z.SourceHashes {
-				z.SourceHashes[za0003], bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SourceHashes", za0003)
-					return
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3373,7 +3342,6 @@ func (z *RefEvent) Msgsize() (s int) {
 	for za0002 := range z.Attributions {
 		s += z.Attributions[za0002].Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.SourceHashes) * (msgp.Uint32Size))
 	return
 }
 
@@ -5381,46 +5349,6 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Snapshot) Msgsize() (s int) {
 	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z SourceHashes) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendArrayHeader(o, uint32(len(z)))
-	for za0001 := range z {
-		o = msgp.AppendUint32(o, z[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *SourceHashes) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if cap((*z)) >= int(zb0002) {
-		(*z) = (*z)[:zb0002]
-	} else {
-		(*z) = make(SourceHashes, zb0002)
-	}
-	for zb0001 := range *z {
-		(*z)[zb0001], bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, zb0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z SourceHashes) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (len(z) * (msgp.Uint32Size))
 	return
 }
 

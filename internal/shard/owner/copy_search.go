@@ -14,8 +14,6 @@ type copySearch struct {
 	seq        uint64
 	// The search covers the cached history, and at least the effects after requiredSeq.
 	requiredSeq uint64
-	// sourceHash is the result of hashLandingSources for the push, or 0 to match every push.
-	sourceHash uint32
 }
 
 func (s *copySearch) scanUpdates(afterSeq uint64, visit func(*pastUpdate)) error {
@@ -62,7 +60,7 @@ func (s *copySearch) findOriginals(updates []model.RefUpdate, advertisedSeq uint
 }
 
 // findLanding reports whether the token has updated branch in (afterSeq, untilSeq], and whether branch was
-// then rewound after advertisedSeq. An update whose push had other sources than s.sourceHash does not count.
+// then rewound after advertisedSeq. An event does not name the source commit of a landing.
 func (s *copySearch) findLanding(branch string, afterSeq, untilSeq, advertisedSeq uint64) (isUpdated, isRewound bool, err error) {
 	if afterSeq >= untilSeq {
 		return false, false, nil
@@ -71,7 +69,7 @@ func (s *copySearch) findLanding(branch string, afterSeq, untilSeq, advertisedSe
 	err = s.scanUpdates(afterSeq, func(past *pastUpdate) {
 		if past.nameHash == nameHash {
 			isRewound = isRewound || isUpdated && past.isRewind && past.seq > advertisedSeq
-			isUpdated = isUpdated || past.mayHaveToken(tokenHash) && past.mayHaveSources(s.sourceHash) && past.seq <= untilSeq
+			isUpdated = isUpdated || past.mayHaveToken(tokenHash) && past.seq <= untilSeq
 		}
 	})
 	return isUpdated, isRewound, err

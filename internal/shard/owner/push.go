@@ -59,9 +59,6 @@ func (l leader) submitPush(ctx context.Context, repository *model.Repository, wr
 	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
 		write.mutation.Pusher = &model.Pusher{Token: request.Target.TokenID, Label: request.Target.TokenLabel}
 	}
-	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
-		write.mutation.SourceHash = hashLandingSources(request.Updates)
-	}
 	defer write.recordStages(ctx, time.Now())
 	if request.Landing.SharesParent() {
 		parent, err := l.pinParentVersion(ctx, repository)

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"hash/crc32"
 	"hash/fnv"
 	"slices"
 
@@ -50,18 +49,6 @@ func hashUpdates(updates []model.RefUpdate) uint64 {
 		_, _ = hash.Write(append(buffer, 0))
 	}
 	return max(hash.Sum64(), 1)
-}
-
-// hashLandingSources returns an element of model.SourceHashes. Events store it, so the function must not change.
-// Without a landing it is 1, whose encoding takes one byte.
-func hashLandingSources(updates []model.RefUpdate) uint32 {
-	var hash uint32
-	for index := range updates {
-		if protocol.IsLanding(updates[index]) {
-			hash = crc32.Update(hash, crc32.IEEETable, updates[index].New.Bytes())
-		}
-	}
-	return max(hash, 1)
 }
 
 // beginPush records that request is about to be decided on state.

@@ -36,7 +36,7 @@ type resendCaches struct {
 }
 
 func newResendCaches() resendCaches {
-	const entryBytes, pastUpdateBytes = 160, 96
+	const entryBytes, pastUpdateBytes = 160, 80
 	maxBytes := quota.ResendCache.GetBytes() / 2
 	return resendCaches{
 		pushers: newPusherCache(maxBytes),
@@ -129,9 +129,6 @@ func (l leader) mayRepeatUpdates(state *model.RepoState, request *shardapi.PushR
 	return l.runCopySearch(l.ctx, state, request.Target.TokenID, func(search *copySearch) (bool, error) {
 		if len(reverted) > 0 || !l.precedesFirstRewind(state) {
 			search.requiredSeq = origin.requiredSeq
-		}
-		if !origin.hasPrevious { // A known original that changed nothing has no event.
-			search.sourceHash = hashLandingSources(request.Updates)
 		}
 		for _, branch := range landedBranches {
 			if isCopy, err := mayRepeatLanding(search, origin, branch, observedSeq); isCopy || err != nil {

@@ -25,8 +25,6 @@ var errEventsExpired = errors.New("ref events that the search for a resent push 
 type pastUpdate struct {
 	seq, nameHash, newValueHash, updateHash uint64
 	tokenHash                               uint32
-	// sourceHash is the element of model.SourceHashes for its push, or 0 if that is unknown.
-	sourceHash uint32
 	// isRewind is set for a forced update and for a deletion.
 	isRewind bool
 }
@@ -34,11 +32,6 @@ type pastUpdate struct {
 // mayHaveToken is true for every tokenHash if the update predates cluster version 3, which records tokens.
 func (u *pastUpdate) mayHaveToken(tokenHash uint32) bool {
 	return u.tokenHash == tokenHash || u.tokenHash == 0
-}
-
-// mayHaveSources is true if either hash is 0.
-func (u *pastUpdate) mayHaveSources(sourceHash uint32) bool {
-	return u.sourceHash == sourceHash || u.sourceHash == 0 || sourceHash == 0
 }
 
 // eventReader returns the first ref events in (afterSeq, untilSeq]. It fails with status.Invalid if some have expired.
@@ -186,12 +179,9 @@ func appendEvent(updates []pastUpdate, event *model.RefEvent, maxCount int) []pa
 	}
 	// start is the index that the first update of push would have if none were omitted.
 	start := len(updates) - len(event.Updates)
-	for pushIndex, push := range event.Attributions {
+	for _, push := range event.Attributions {
 		for index := max(start, firstAppended); index < start+push.UpdateCount; index++ {
 			updates[index].tokenHash = hashToken(push.Pusher.Token)
-			if pushIndex < len(event.SourceHashes) {
-				updates[index].sourceHash = event.SourceHashes[pushIndex]
-			}
 		}
 		for _, forced := range push.ForcedIndexes {
 			if start+forced >= firstAppended {

@@ -8,7 +8,6 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/model"
-	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
 
@@ -18,13 +17,13 @@ const (
 	maxFeedEventBytes   = 64 << 10
 )
 
-// attributeChanges records that mutation made the effect's changes from firstIndex.
-func (d *effectBuilder) attributeChanges(ctx context.Context, firstIndex int, mutation *actorapi.Mutation) error {
+// attributeChanges records that pusher made the effect's changes from firstIndex.
+func (d *effectBuilder) attributeChanges(ctx context.Context, firstIndex int, pusher *model.Pusher) error {
 	changes := d.effect.Changes[firstIndex:]
-	if mutation.Pusher == nil || len(changes) == 0 {
+	if pusher == nil || len(changes) == 0 {
 		return nil
 	}
-	attribution := model.Attribution{Pusher: *mutation.Pusher, UpdateCount: len(changes)}
+	attribution := model.Attribution{Pusher: *pusher, UpdateCount: len(changes)}
 	for index := range changes {
 		isForced, err := d.isForced(ctx, &changes[index])
 		if err != nil {
@@ -33,9 +32,6 @@ func (d *effectBuilder) attributeChanges(ctx context.Context, firstIndex int, mu
 		if isForced {
 			attribution.ForcedIndexes = append(attribution.ForcedIndexes, index)
 		}
-	}
-	if mutation.SourceHash != 0 && len(d.effect.SourceHashes) == len(d.effect.Attributions) {
-		d.effect.SourceHashes = append(d.effect.SourceHashes, mutation.SourceHash)
 	}
 	d.effect.Attributions = append(d.effect.Attributions, attribution)
 	return nil

@@ -98,7 +98,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		if err != nil {
 			return nil, err
 		}
-		if err := d.attributeChanges(ctx, changeCount, &request.Mutations[index]); err != nil {
+		if err := d.attributeChanges(ctx, changeCount, request.Mutations[index].Pusher); err != nil {
 			return nil, err
 		}
 	}

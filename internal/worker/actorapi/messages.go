@@ -82,8 +82,6 @@ type Mutation struct {
 	RequiresNoRefs bool `msg:",omitempty"`
 	// Pusher is nil for a compaction, and before cluster version 3.
 	Pusher *model.Pusher `msg:",omitempty"`
-	// SourceHash becomes an element of model.SourceHashes. It is 0 before cluster version 4.
-	SourceHash uint32 `msg:",omitempty"`
 	// Landing is nil for the push of a Git client.
 	Landing *model.LandingOptions `msg:",omitempty"`
 	// Parent is set if Landing.SharesParent, unless the parent has refused the pin.

@@ -2187,8 +2187,8 @@ func (z *LoggedRowsRequest) Msgsize() (s int) {
 func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -2202,17 +2202,13 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.SourceHash == 0 {
+	if z.Landing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Landing == nil {
-		zb0001Len--
-		zb0001Mask |= 0x80
-	}
 	if z.Parent == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2266,11 +2262,6 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "SourceHash"
-			o = append(o, 0xaa, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x48, 0x61, 0x73, 0x68)
-			o = msgp.AppendUint32(o, z.SourceHash)
-		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Landing"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 			if z.Landing == nil {
@@ -2283,7 +2274,7 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Parent"
 			o = append(o, 0xa6, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
 			if z.Parent == nil {
@@ -2403,12 +2394,6 @@ func (z *Mutation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "SourceHash":
-			z.SourceHash, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SourceHash")
-				return
-			}
 		case "Landing":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -2512,7 +2497,7 @@ func (z *Mutation) Msgsize() (s int) {
 	} else {
 		s += z.Pusher.Msgsize()
 	}
-	s += 11 + msgp.Uint32Size + 8
+	s += 8
 	if z.Landing == nil {
 		s += msgp.NilSize
 	} else {

@@ -19,9 +19,6 @@ func Encode(value msgp.MarshalSizer) []byte {
 	encoded, _ := value.MarshalMsg(buffer) // Only interface and extension fields can fail.
 	if effect, isEffect := value.(*Effect); isEffect && len(effect.Attributions) > 0 {
 		encoded, _ = effect.Attributions.MarshalMsg(encoded)
-		if len(effect.SourceHashes) > 0 {
-			encoded, _ = effect.SourceHashes.MarshalMsg(encoded)
-		}
 	}
 	return encoded
 }
@@ -33,10 +30,7 @@ func Decode(data []byte, value msgp.Unmarshaler) error {
 	}
 	rest, err := value.UnmarshalMsg(data[1:])
 	if effect, isEffect := value.(*Effect); isEffect && err == nil && len(rest) > 0 {
-		rest, err = effect.Attributions.UnmarshalMsg(rest)
-		if err == nil && len(rest) > 0 {
-			_, err = effect.SourceHashes.UnmarshalMsg(rest)
-		}
+		_, err = effect.Attributions.UnmarshalMsg(rest)
 	}
 	if err != nil {
 		return fmt.Errorf("decode %T: %w", value, err)
