@@ -46,7 +46,11 @@ func TestPush_copyOfALandingWithoutAnEventKeepsARewind(t *testing.T) {
 				require.Equal(t, base.String(), finalTip.String())
 				require.Contains(t, result, protocol.PossibleCopyReason)
 			}
-			knownbug.ExpectFailure(t, "the copy of a landing without a ref event undoes a rewind", requireRewound)
+			if test.losesRecord && test.hasOtherPusher {
+				knownbug.ExpectFailure(t, "the copy of a landing without a ref event undoes a rewind", requireRewound)
+			} else {
+				requireRewound(t)
+			}
 		})
 	}
 }

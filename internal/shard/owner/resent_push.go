@@ -130,7 +130,7 @@ func (l leader) mayRepeatUpdates(state *model.RepoState, request *shardapi.PushR
 		if len(reverted) > 0 || !l.precedesFirstRewind(state) {
 			search.requiredSeq = origin.requiredSeq
 		}
-		if !origin.hasPrevious { // A known original that changed nothing has no event.
+		if origin.consumed.id != 0 { // Otherwise an original without an event may have consumed the advertisement.
 			search.sourceHash = hashLandingSources(request.Updates)
 		}
 		for _, branch := range landedBranches {
@@ -161,6 +161,9 @@ func splitUpdates(updates []model.RefUpdate, defaultBranch string) (swaps []mode
 // mayRepeatLanding reports whether a landing on branch may have been applied, and rewound after
 // observedSeq. The actor recognizes a copy only while the branch has its commits.
 func mayRepeatLanding(search *copySearch, origin *pushOrigin, branch string, observedSeq uint64) (bool, error) {
+	if origin.hasPrevious { // An original that left branch unchanged has no event of it.
+		return search.hasRewind(branch, max(observedSeq, origin.landedAfterSeq))
+	}
 	isRewound, err := search.hasRewind(branch, observedSeq)
 	if isRewound && err == nil {
 		_, isRewound, err = search.findLanding(branch, origin.landedAfterSeq, origin.landedUntilSeq, origin.advertisedSeq)
