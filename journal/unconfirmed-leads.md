@@ -15,6 +15,10 @@ Independent model-run tests of commit fffb84b and later ones reported these. Non
 | A large push or a prune of a busy repository may repeatedly lose its unpinned version | Not reproduced beside 861 small pushes with `--checkpoint-bytes=1MiB`: 41 of 41 pushes of 20 MiB succeeded, and 7 of 10 prunes; the other 3 were refused for disk space. Long waits for a worker were not tried |
 | A shard outage of about a minute may make a backup partial | In one run an outage of 50 s gave a complete backup. By reading, one that ends between a repository's last attempt and the next listing omits it; the backup is then `partial` and names it |
 | A gateway that crashes between a commit and its audit record leaves the change unaudited, although the manual promises a record for each | Only by reading: `serveAuditedRoute` logs after the change. No reproduction was tried |
-| Checksums do not cover the extent id, so swapped files may be served | Only by reading |
+| Forced shallow pushes got "shallow update not allowed" during continuous prunes | 12 of 757 |
+| The mirror push of dulwich reports failures for the `.have` pseudo-refs, and `compare` with the empty tree as its base gets 404 | In one test of clients |
+| Workers reached 119 MiB on a chain of 22 forks whose flattening was refused | Once, without cgroups |
+| An upgrade beside a paused node of 0b2bdf3 left six shards leaderless for a while | Once |
+| Checksums do not cover the extent id, so swapped files may be served | After two packs were swapped on one node, `raw` got 500 instead of the other content. Clones and repairs were not tried |
 
 [The upgrade test's gaps](upgrade-test-coverage.md) are listed separately.

@@ -11,9 +11,10 @@ import (
 
 func TestLandingTrialMerge(t *testing.T) {
 	startFixture(t).runSubtests(map[string]func(*fixture, string){
-		"binary":   testLandingAcceptsARegeneratedLargeBinary,
-		"sibling":  testLandingAcceptsSiblingEditsOfALargeText,
-		"basename": testLandingKeepsARevertInAFilePairedByBaseName,
+		"binary":    testLandingAcceptsARegeneratedLargeBinary,
+		"sibling":   testLandingAcceptsSiblingEditsOfALargeText,
+		"insertion": testLandingKeepsTheRevertOfAnEditedInsertion,
+		"basename":  testLandingKeepsARevertInAFilePairedByBaseName,
 	})
 }
 
@@ -69,6 +70,22 @@ func testLandingKeepsARevertInAFilePairedByBaseName(f *fixture, namespace string
 	require.Contains(f.t, w.RunGit("show", "HEAD:lib/lines"), "edited line 5")
 	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
 	knownbug.ExpectFailure(f.t, "a merging pull restores a reverted change in a file that Git pairs by base name", func(t require.TestingT) {
+		require.ErrorContains(t, err, "reapplies")
+	})
+}
+
+func testLandingKeepsTheRevertOfAnEditedInsertion(f *fixture, namespace string) {
+	name, lines := namespace+"/app", strings.SplitAfter(formatNumberedLines(), "\n")
+	f.createWithLines(name)
+	w := f.cloneRepository(name)
+	f.appendFile(name, "other", []byte("other"))
+	w.CommitFile("lines", []byte(strings.Join(lines[:5], "")+"inserted\n"+strings.Join(lines[5:], "")))
+	landHead(w)
+	f.appendFile(name, "lines", []byte(formatNumberedLines()))
+	w.CommitFile("lines", []byte(strings.Join(lines[:5], "")+"inserted # comment\n"+strings.Join(lines[6:], "")))
+	w.RunGit("pull", "--no-rebase", "--no-edit")
+	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
+	knownbug.ExpectFailure(f.t, "a merging pull restores an edited insertion beside a deleted line", func(t require.TestingT) {
 		require.ErrorContains(t, err, "reapplies")
 	})
 }
