@@ -9,4 +9,4 @@ the main job may have overloaded the cluster by itself. That is not confirmed, a
 
 **Open: slow readers.** A content response that finds no room in the gateway's buffers is read at the speed of its client, and holds its worker
 meanwhile, for at most an hour. Aborting it would fail every archive that is larger than the buffers, so no fix was built.
-`TestReservation_RelayResponse_releasesWorkerOfSlowClientIfBuffersAreFull` is an expected failure.
+Such a reader now [gives up its worker](../docs/isolation.md).

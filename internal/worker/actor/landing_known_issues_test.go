@@ -126,3 +126,32 @@ func TestHost_Prepare_boundsTheWorkOfTheFirstLandingInAFork(t *testing.T) {
 		require.Less(t, longHistoryCosts[0], 2*shortHistoryCosts[0])
 	})
 }
+
+func TestHost_Prepare_boundsTheWorkOfALandingWithAnOldAuthorTime(t *testing.T) {
+	measureLanding := func(commitCount int) (cost time.Duration) {
+		r := newTestNode(t).createRepository()
+		var builder gittest.PackBuilder
+		tree := addTreeOfFiles(&builder, "a")
+		tip := builder.AddCommitOfTree(tree)
+		for range commitCount {
+			tip = builder.AddObject(object.TypeCommit, fmt.Appendf(nil,
+				"tree %s\nparent %s\nauthor %s\ncommitter %[3]s\n\nLater\n", tree, tip, "Test <test@example.com> 1780000000 +0000"))
+		}
+		r.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: mainBranch, New: tip}))
+		source, data := newCommitOfFiles(tip, "a", "b")
+		request := &actorapi.PrepareRequest{
+			Repo: r.state, Mutations: []actorapi.Mutation{newLanding(model.StrategyRebase, source, data)}, ClusterVersion: r.node.clusterVersion,
+		}
+		r.openView()
+		require.NoError(t, r.node.host.RunCall(t.Context(), func(ctx context.Context) error {
+			_, err := r.node.host.Prepare(ctx, request)
+			cost = quota.FromContext(ctx).EstimateMaxCost()
+			return err
+		}))
+		return cost
+	}
+	shortHistoryCost, longHistoryCost := measureLanding(100), measureLanding(4000)
+	knownbug.ExpectFailure(t, "a landing with an old author time reads every later commit", func(t require.TestingT) {
+		require.Less(t, longHistoryCost, 2*shortHistoryCost)
+	})
+}
