@@ -11,6 +11,5 @@ Pushes, landings, REST calls and forks now refuse to create such a name. An exis
 | **List them under an alias in fetches** | Chosen. Nothing stored changes, and every clone gets the commits |
 
 Cost: with protocol v0, a fetch by the full name must use the alias or the id. A push to the alias creates another ref, and the original then gets a new alias.
-`--shallow-exclude` takes the full name.
 
 Tests: the case "long component" of `TestHost_Prepare_appliesRefRules`, `TestUpgrade_repositoryWithAnOverlongRefCanBeFetched` and `TestFindAlias_returnsAStorableAndUnusedName`.

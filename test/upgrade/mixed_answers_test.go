@@ -98,8 +98,8 @@ func TestUpgrade_repositoryWithAnOverlongRefCanBeFetched(t *testing.T) {
 			target.RunGit("fetch", d.node.GetRemote(target.Name), "refs/heads/"+alias)
 			require.Equal(t, commit, target.RunGit("rev-parse", "FETCH_HEAD"))
 			target.RunGit("clone", "--shallow-exclude="+overlongRef, d.node.GetRemote(target.Name), "full-name"+version)
-			_, err := target.TryGit("-c", "protocol.version="+version, "clone", "--shallow-exclude="+alias, d.node.GetRemote(target.Name), "alias"+version)
-			knownbug.ExpectFailure(t, "--shallow-exclude does not resolve the alias of an overlong ref", func(t require.TestingT) { require.NoError(t, err) })
+			target.RunGit("-c", "protocol.version="+version, "clone", "--shallow-exclude="+alias, d.node.GetRemote(target.Name), "alias"+version)
+			require.Equal(t, "1", target.RunGit("-C", "alias"+version, "rev-list", "--count", "HEAD"))
 		}
 		target.RunGit("fetch", d.node.GetRemote(target.Name), overlongRef+":refs/heads/short")
 		target.RunGit("clone", "--mirror", d.node.GetRemote(target.Name), "mirror")

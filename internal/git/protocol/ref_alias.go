@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"unicode/utf8"
+
+	"gitfleet/internal/model"
 )
 
 // Earlier releases accepted ref names that a client cannot store, and one of them fails its whole fetch.
@@ -59,4 +61,21 @@ func GetFetchedName(refs Refs, name string) string {
 		return findAlias(refs, name)
 	}
 	return name
+}
+
+// AliasedRefs resolves the names that a client has from the listing of a fetch.
+type AliasedRefs struct{ Refs }
+
+// Find returns the ref whose name or alias is name.
+func (r AliasedRefs) Find(name string) (model.Ref, bool) {
+	ref, found := r.Refs.Find(name)
+	if prefix, _, hasSeparator := strings.Cut(name, aliasSeparator); !found && hasSeparator && len(name) > maxAliasPrefixBytes {
+		for candidate := range r.Iterate(prefix) {
+			if GetFetchedName(r.Refs, candidate.Name) == name {
+				candidate.Name = name
+				return candidate, true
+			}
+		}
+	}
+	return ref, found
 }

@@ -51,3 +51,20 @@ func TestFetches_nameTheAliasOfTheDefaultBranch(t *testing.T) {
 	require.NoError(t, NewRefListing(&UploadRequest{Symrefs: true}, refs, branch).WriteChunks(&listing))
 	require.Contains(t, listing.String(), "symref-target:"+alias)
 }
+
+func TestAliasedRefs_Find_resolvesOnlyListedAliases(t *testing.T) {
+	name := "refs/heads/" + strings.Repeat("x", 256)
+	firstAlias := findAlias(SortedRefs{}, name)
+	refs := SortedRefs{{Name: firstAlias}, {Name: name}, {Name: name + "y"}}
+	for index := range refs {
+		refs[index].ID = object.NewID(bytes.Repeat([]byte{byte(index + 1)}, object.SHA1.Size()))
+	}
+	for _, expected := range refs {
+		for _, requestedName := range []string{expected.Name, GetFetchedName(refs, expected.Name)} {
+			ref, _ := AliasedRefs{refs}.Find(requestedName)
+			require.Equal(t, expected.ID, ref.ID, requestedName)
+		}
+	}
+	_, found := AliasedRefs{refs[1:]}.Find(findAlias(refs, name))
+	require.False(t, found)
+}

@@ -82,7 +82,7 @@ func (e *exchange) listShallowsInRange(history *revwalk.Range) (shallows []odb.L
 
 func (e *exchange) cutByRange() (cut revwalk.Cut, err error) {
 	history := revwalk.Range{Include: e.commits.Include}
-	resolver := revision.Resolver{Store: e.Store, Visibility: e.Visibility, Refs: e.Refs, DefaultBranch: e.DefaultBranch}
+	resolver := revision.Resolver{Store: e.Store, Visibility: e.Visibility, Refs: protocol.AliasedRefs{Refs: e.Refs}, DefaultBranch: e.DefaultBranch}
 	for _, name := range e.request.Deepen.Not {
 		refs := resolver.ListRefs(name)
 		if len(refs) != 1 {
