@@ -56,7 +56,17 @@ func writeChargedRecords(d *dataSet, namespace string) {
 func writeForwardedLanding(d *dataSet, namespace string) {
 	target := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/forwarded"})
 	target.CommitFile("landed", nil)
-	target.RunGit("-c", "http.extraHeader=X-Forwarded-For: 192.0.2.1", "push", d.node.GetRemote(target.Name), "main:refs/land/main")
+	const forwardingOption = "http.extraHeader=X-Forwarded-For: 192.0.2.1"
+	remote := d.node.GetRemote(target.Name)
+	target.RunGit("-c", forwardingOption, "push", remote, "main:refs/land/main")
+
+	// These two landings have a row, but no ref event.
+	target.RunGit("push", remote, "main:refs/land/main")
+	target.RunGit("checkout", "--detach", "main~")
+	target.CommitFile("landed", []byte("conflicting content"))
+	_, err := target.TryGit("-c", forwardingOption, "push", remote, "HEAD:refs/land/main")
+	require.ErrorContains(d.t, err, "CONFLICT in landed")
+	target.RunGit("checkout", "main")
 }
 
 // writeDroppedTarget covers the negative rows of table events.

@@ -79,9 +79,13 @@ func (c *Catalog) GetForwardedLanding(step *model.PushStep) *ForwardedLanding {
 }
 
 func (c *Catalog) recordForwardedLanding(step *model.PushStep, now int64) {
-	key, expiresAt := makeForwardedLandingKey(step), int64(0)
+	key, landing := makeForwardedLandingKey(step), ForwardedLanding{Epoch: step.Epoch, AppliedAfterSeq: step.AppliedAfterSeq, IsRejected: step.IsRejected}
 	if previous := c.GetForwardedLanding(step); previous != nil {
-		expiresAt = previous.ExpiresAt
+		if step.IsRejected && !previous.IsRejected && previous.Epoch == step.Epoch {
+			landing = *previous
+		}
+		landing.ExpiresAt = previous.ExpiresAt
 	}
-	c.putRow(key, &ForwardedLanding{Epoch: step.Epoch, AppliedAfterSeq: step.AppliedAfterSeq, ExpiresAt: c.extendPusherExpiry(key, expiresAt, now)})
+	landing.ExpiresAt = c.extendPusherExpiry(key, landing.ExpiresAt, now)
+	c.putRow(key, &landing)
 }

@@ -89,11 +89,13 @@ type Pusher struct {
 	ExpiresAt          int64 `msg:"x"`
 }
 
-// ForwardedLanding is an applied landing that a proxy may resend. No ref event names its source commit.
+// ForwardedLanding is a decided landing that a proxy may resend. No ref event names its source commit.
 type ForwardedLanding struct {
 	Epoch           model.RecoveryEpoch `msg:"e"`
 	AppliedAfterSeq uint64              `msg:"s"`
 	ExpiresAt       int64               `msg:"x"`
+	// IsRejected is set if no logged push of its updates was accepted in Epoch.
+	IsRejected bool `msg:"r,omitempty"`
 }
 
 // lastExpiryRow is the Outcome of an Expire.

@@ -159,7 +159,9 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	failpoint.WaitIfHeld(failpoint.Prepared)
 	var index uint64
 	if len(prepared.Effect) == 0 {
-		index, err = l.confirmRejections(command.Commit)
+		if index, err = l.confirmRejections(command.Commit); err == nil && len(command.ForwardedLandings) > 0 {
+			err = l.logPushSteps(command.PushSteps, command.ForwardedLandings)
+		}
 	} else if index, err = l.commitEffect(command, batch, prepared); err == nil {
 		l.service.recentPushes.addBatch(request, prepared)
 		l.extendHistory(request, prepared)
@@ -221,11 +223,8 @@ func (l leader) newCommitCommand(state *model.RepoState, batch []*queuedWrite, p
 				push.IdempotencyRecord = push.Result // The gateway could not know the new tip.
 			}
 			commit.Pushes = append(commit.Pushes, push)
-			if write.origin != nil && write.origin.isLogged {
-				if write.origin.isForwardedLanding {
-					command.ForwardedLandings = append(command.ForwardedLandings, len(command.PushSteps))
-				}
-				command.PushSteps = append(command.PushSteps, write.origin.step)
+			if write.origin != nil {
+				l.addPushStep(command, write.origin, result)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/git/object"
@@ -71,20 +72,43 @@ func (l leader) recordPushAdvertisement(ctx context.Context, id model.RepoID, ca
 		return nil
 	}
 	transport.EndInline(ctx)
-	_, err = l.propose(&catalog.Command{PushSteps: []model.PushStep{step}})
+	return l.logPushSteps([]model.PushStep{step}, nil)
+}
+
+// logPushSteps commits steps that have changed no ref, so no error is status.OutcomeUnknown.
+func (l leader) logPushSteps(steps []model.PushStep, landingIndexes []int) error {
+	_, err := l.propose(&catalog.Command{PushSteps: steps, ForwardedLandings: landingIndexes})
 	if status.GetCode(err) == status.OutcomeUnknown {
-		return status.Errorf(status.Unavailable, "log the push advertisement: %v", err)
+		return status.Errorf(status.Unavailable, "log the steps of a push: %v", err)
 	}
 	return err
 }
 
-// logRejectedPush keeps the next owner from giving a copy the advertisement that the push of origin consumed.
-func (l leader) logRejectedPush(origin *pushOrigin) {
-	if origin.isLogged && origin.consumed.id != 0 {
-		step := origin.step
-		step.IsRejected = true
-		_, _ = l.propose(&catalog.Command{PushSteps: []model.PushStep{step}}) // The rejection is definite even if this fails.
+// addPushStep adds to command what the next owner needs to recognize a copy of the accepted push of origin.
+// A landing that left its branch unchanged has no ref event, so it needs a row even without a forwarding header.
+func (l leader) addPushStep(command *catalog.Command, origin *pushOrigin, result *model.PushResult) {
+	lacksEvent := slices.ContainsFunc(result.Landings, func(landing model.Landing) bool { return landing.Old == landing.New })
+	needsRow := (origin.isForwardedLanding || lacksEvent) && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4
+	if needsRow {
+		command.ForwardedLandings = append(command.ForwardedLandings, len(command.PushSteps))
 	}
+	if needsRow || origin.isLogged {
+		command.PushSteps = append(command.PushSteps, origin.step)
+	}
+}
+
+// logRejectedPush keeps the next owner from giving a copy the advertisement that the push of origin consumed.
+// The rejection of a landing is definite only with its row, because its copy has no old id to compare.
+func (l leader) logRejectedPush(origin *pushOrigin) error {
+	step := origin.step
+	step.IsRejected = true
+	if origin.isLogged && origin.isForwardedLanding {
+		return l.logPushSteps([]model.PushStep{step}, []int{0})
+	}
+	if origin.isLogged && origin.consumed.id != 0 {
+		_ = l.logPushSteps([]model.PushStep{step}, nil) // The rejection is definite even if this fails.
+	}
+	return nil
 }
 
 // advanceTag inverts the tag of step if a push with that tag may have been undone, so that its copy matches no later advertisement.

@@ -55,12 +55,13 @@ func hashUpdates(updates []model.RefUpdate) uint64 {
 func (l leader) beginPush(state *model.RepoState, request *shardapi.PushRequest) (*pushOrigin, error) {
 	origin := &pushOrigin{step: l.newPushStep(state, &request.Target), requiredSeq: state.Seq}
 	origin.step.UpdatesHash, origin.step.AppliedAfterSeq = hashUpdates(request.Updates), state.Seq
-	origin.isForwardedLanding = request.IsForwarded && slices.ContainsFunc(request.Updates, protocol.IsLanding)
+	hasLanding := slices.ContainsFunc(request.Updates, protocol.IsLanding)
+	origin.isForwardedLanding = request.IsForwarded && hasLanding
 	var stored catalog.Pusher
 	var landing *catalog.ForwardedLanding
 	err := l.replica.ViewCatalog(func(c *catalog.Catalog) error {
 		stored = c.GetPusher(&origin.step)
-		if origin.isForwardedLanding {
+		if hasLanding {
 			landing = c.GetForwardedLanding(&origin.step)
 		}
 		return nil

@@ -101,7 +101,8 @@ func (r *pusherRecord) restoreLanding(step model.PushStep, landing *catalog.Forw
 	}
 	if index := r.findPush(step.UpdatesHash); index < 0 || !r.pushes[index].isApplied || r.pushes[index].repository != r.repository {
 		step.Seq, step.AppliedAfterSeq = landing.AppliedAfterSeq, landing.AppliedAfterSeq
-		r.putPush(&step).isApplied = true
+		push := r.putPush(&step)
+		push.isApplied, push.isRejected = !landing.IsRejected, landing.IsRejected
 	}
 }
 

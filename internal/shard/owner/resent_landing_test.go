@@ -1,14 +1,20 @@
 package owner
 
 import (
+	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
 // The branch has the commit before the original landing, which therefore has no ref event.
@@ -41,16 +47,83 @@ func TestPush_copyOfALandingWithoutAnEventKeepsARewind(t *testing.T) {
 			}
 			admin.requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: tip, New: base})
 			result := p.sendPush(request)
-			finalTip := n.readTip(p.target)
-			requireRewound := func(t require.TestingT) {
-				require.Equal(t, base.String(), finalTip.String())
-				require.Contains(t, result, protocol.PossibleCopyReason)
-			}
-			if test.losesRecord && test.hasOtherPusher {
-				knownbug.ExpectFailure(t, "the copy of a landing without a ref event undoes a rewind", requireRewound)
-			} else {
-				requireRewound(t)
-			}
+			require.Equal(t, base.String(), n.readTip(p.target).String())
+			require.Contains(t, result, protocol.PossibleCopyReason)
 		})
+	}
+}
+
+func TestPush_landingWithoutAnEventIsRecognizedByTheNextOwner(t *testing.T) {
+	t.Parallel()
+	owner, follower := startTwoReplicas(t)
+	for index, test := range []struct{ isForwarded, hasConflict bool }{{true, false}, {false, false}, {true, true}} {
+		for variant := range 4 {
+			hasEarlierRewind, losesRecord := variant&1 != 0, variant&2 != 0
+			name := fmt.Sprint("a/", index, "-", variant)
+			admin := gitPusher{owner, owner.createTarget(name)}
+			p, base := admin.withNewToken(), owner.pushCommit(admin.target, object.ID{})
+			tip := owner.pushCommit(admin.target, base)
+			if hasEarlierRewind {
+				admin.requireCommand(newTagUpdates("", 1, tip)...)
+				admin.requireCommand(invertUpdates(newTagUpdates("", 1, tip))...)
+			}
+			source, pack := tip, []byte(nil)
+			if test.hasConflict {
+				commit := newPushCall(p.target, base, 0).Request
+				source, pack = commit.Updates[0].New, commit.Pack
+			}
+			beginLanding := func() shardapi.PushRequest {
+				request := p.beginCommand(test.isForwarded, model.RefUpdate{Name: "refs/land/main", New: source})
+				request.Pack = pack
+				return request
+			}
+			request := beginLanding()
+			require.Equal(t, test.hasConflict, strings.Contains(p.sendPush(request), "conflict"), name)
+			require.Equal(t, tip, owner.readTip(p.target), name)
+
+			follower.takeLeadership(owner)
+			owner, follower = follower, owner
+			admin.node, p.node = owner, owner
+			if losesRecord {
+				owner.resends.pushers.records.Purge()
+			}
+			admin.requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: tip, New: base})
+			assert.Contains(t, p.sendPush(request), protocol.PossibleCopyReason, name)
+			if !assert.Equal(t, base, owner.readTip(p.target), name) {
+				continue
+			}
+
+			// A deliberate repetition lands, even across another failover.
+			request = beginLanding()
+			follower.takeLeadership(owner)
+			owner, follower = follower, owner
+			p.node = owner
+			p.sendPush(request)
+			require.Equal(t, source, owner.readTip(p.target), name)
+		}
+	}
+}
+
+func TestPush_landingWithoutAnEventIsNotAnsweredWithoutItsRow(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1})
+	var failsRows atomic.Bool
+	c.stepHook = func(_ stepKind, entry []byte) (runsStep bool, fault error) {
+		if command, err := catalog.DecodeCommand(entry); err == nil && len(command.ForwardedLandings) > 0 && failsRows.Load() {
+			return false, status.Errorf(status.OutcomeUnknown, "injected failure of a proposal")
+		}
+		return true, nil
+	}
+	n := c.startNode(1)
+	l := n.waitForLeader(1)
+	p, base := createRewoundRepository(n, "a/b")
+	tip := n.pushCommit(p.target, base)
+	for _, request := range []shardapi.PushRequest{p.newLanding(base), p.beginCommand(true, model.RefUpdate{Name: "refs/land/main", New: tip})} {
+		request.Target = p.target
+		failsRows.Store(true)
+		_, err := l.commitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
+		require.Equal(t, status.Unavailable, status.GetCode(err))
+		failsRows.Store(false)
+		require.NotContains(t, p.sendPush(request), protocol.PossibleCopyReason)
 	}
 }

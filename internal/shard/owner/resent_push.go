@@ -225,11 +225,11 @@ func (l leader) finishPush(ctx context.Context, write *queuedWrite, response *sh
 	if err == nil && !isCopy && len(rejected) > 0 {
 		isCopy, err = l.checkRejections(ctx, request, origin, rejected)
 	}
+	if err == nil && !isCopy && len(rejected) == len(request.Updates) && request.IsForwarded {
+		err = l.logRejectedPush(origin)
+	}
 	if err == nil && !isCopy {
 		l.service.resends.pushers.recordOutcome(origin, len(rejected), len(request.Updates))
-		if len(rejected) == len(request.Updates) && request.IsForwarded {
-			l.logRejectedPush(origin)
-		}
 		return response, pushErr
 	}
 	mayBeApplied := status.GetCode(pushErr) == status.OutcomeUnknown || pushErr == nil && len(rejected) < len(request.Updates)
