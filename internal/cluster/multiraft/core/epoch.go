@@ -9,11 +9,25 @@ import (
 	"gitfleet/internal/model"
 )
 
-// beginEpoch moves a replica that proceeds without some voters to a term that they cannot have
+// The voters that a forced recovery has dropped can remove its survivor without having heard of it. The higher epoch
+// replaces the other history, so the increment of a recovery exceeds the sum of 8 increments of ExemptVoter.
+// See journal/forced-removal-revives-dropped-history.md.
+const (
+	maxExemptionIncrement = 1 << 14
+	minRecoveryIncrement  = 8*maxExemptionIncrement + 1
+)
+
+// beginEpoch is the epoch change of ForceRecover and Recreate.
+func (r *Replica) beginEpoch() { r.incrementEpoch(minRecoveryIncrement, model.MaxEpochIncrement) }
+
+// beginExemptionEpoch is the epoch change of ExemptVoter.
+func (r *Replica) beginExemptionEpoch() { r.incrementEpoch(1, maxExemptionIncrement) }
+
+// incrementEpoch moves a replica that proceeds without some voters to a term that they cannot have
 // reached. An index and term thus still name one entry, and the next leader can tell from its term
 // that committed entries may have been dropped.
-func (r *Replica) beginEpoch() {
-	increment := model.RecoveryEpoch(1 + r.node.random.Uint64N(model.MaxEpochIncrement))
+func (r *Replica) incrementEpoch(minIncrement, maxIncrement uint64) {
+	increment := model.RecoveryEpoch(minIncrement + r.node.random.Uint64N(maxIncrement-minIncrement+1))
 	r.log.term = (model.GetRecoveryEpoch(r.getHighestReportedTerm()) + increment).GetFirstTerm()
 }
 

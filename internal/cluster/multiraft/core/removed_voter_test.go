@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 )
 
 // exemptVoter repeats the exemption of removed on survivors, for which alone time passes.
@@ -97,25 +96,33 @@ func TestExemptVoter_beginsAnEpochIfAStaleDiskDropsACommittedEntry(t *testing.T)
 	require.Empty(t, stale.values)
 }
 
-// The exemption begins a random epoch on the dropped log, which exceeds the survivor's for some seeds.
+// The epochs are random, so each case runs with several seeds.
 func TestExemptVoter_onADroppedMajorityKeepsTheRecoveredHistory(t *testing.T) {
-	const seedCount = 8
-	var failedSeeds []uint64
-	for seed := range uint64(seedCount) {
-		g, first, second, survivor := startThreeVoters(t)
-		g.bootCount += seed << 8
-		g.blockLinks(survivor, first, second)
-		g.restartNodes(survivor)
-		survivor.ForceRecover()
-		g.electLeader(survivor, survivor)
-		survivor.proposeValue("kept").requireSuccess()
-		g.restartNodes(first, second)
-		g.exemptVoter(survivor, first, second)
-		g.unblockLinks()
-		g.runTicks(2 * longTicks)
-		if !slices.Contains(survivor.values, "kept") {
-			failedSeeds = append(failedSeeds, seed)
+	for name, test := range map[string]struct {
+		exemptionCount  int
+		isSecondDemoted bool
+	}{"three voters": {1, false}, "repeated exemptions": {3, false}, "two voters and a learner": {1, true}} {
+		for seed := range uint64(8) {
+			g, first, second, survivor := startThreeVoters(t)
+			g.bootCount += seed << 8
+			if test.isSecondDemoted {
+				g.demoteVoter(second)
+				g.unblockLinks()
+			}
+			g.blockLinks(survivor, first, second)
+			g.restartNodes(survivor)
+			survivor.ForceRecover()
+			g.electLeader(survivor, survivor)
+			survivor.proposeValue("kept").requireSuccess()
+			for range test.exemptionCount {
+				g.restartNodes(first, second)
+				g.exemptVoter(survivor, first, second)
+			}
+			require.NotZero(t, model.GetRecoveryEpoch(first.log.term), "%s, seed %d", name, seed)
+			g.unblockLinks()
+			g.runTicks(2 * longTicks)
+			require.Contains(t, survivor.values, "kept", "%s, seed %d", name, seed)
+			require.Zero(t, max(first.getServingTerm(), second.getServingTerm()), "%s, seed %d", name, seed)
 		}
 	}
-	knownbug.ExpectFailure(t, "a forced removal revives a dropped history", func(t require.TestingT) { require.Empty(t, failedSeeds) })
 }
