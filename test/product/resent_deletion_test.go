@@ -18,8 +18,10 @@ func TestShippedNginx_appliesAResentDeletionOnce(t *testing.T) {
 	nodeURL, err := url.Parse(f.Nodes[0].URL)
 	require.NoError(t, err)
 	var dropsResponse atomic.Bool
+	var requestCount atomic.Int32
 	forwarder := httputil.NewSingleHostReverseProxy(nodeURL)
 	link := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
 		if dropsResponse.Swap(false) {
 			forwarder.ServeHTTP(httptest.NewRecorder(), request)
 			panic(http.ErrAbortHandler)
@@ -33,6 +35,12 @@ func TestShippedNginx_appliesAResentDeletionOnce(t *testing.T) {
 	f.Nodes[0].DeleteRepository("team/app")
 	f.Nodes[0].CreateRepository("team/app")
 	dropsResponse.Store(true)
-	require.Equal(t, http.StatusNoContent, proxied.Send("DELETE", "/v1/repos/team/app?purge=true", nil).StatusCode)
+	require.Equal(t, http.StatusBadGateway, proxied.Send("DELETE", "/v1/repos/team/app?purge=true", nil).StatusCode)
+	require.EqualValues(t, 1, requestCount.Load())
 	require.Contains(t, string(f.requireStatus(200, f.AdminToken, "POST", "/v1/repos/team/app/restore", struct{}{})), older.ID)
+
+	dropsResponse.Store(true)
+	require.Equal(t, http.StatusBadGateway, proxied.Send("PUT", "/v1/repos/team/app/refs/heads/topic", `{"target": "main"}`).StatusCode)
+	require.EqualValues(t, 2, requestCount.Load())
+	require.Contains(t, string(f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/team/app/refs", nil)), "refs/heads/topic")
 }

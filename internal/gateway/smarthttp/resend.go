@@ -32,6 +32,8 @@ func usesLibcurl(userAgent string) bool {
 // DetectProxy must precede Service.Serve. It decides whether r may be the copy of a push.
 func (r *Request) DetectProxy() {
 	r.IsForwarded = r.IsForwarded || usesLibcurl(r.UserAgent) && r.ClosesConnection // Git itself never asks for that.
+	// Java's HTTP client resends a POST on a new connection too, so JGit counts as a proxy.
+	r.IsForwarded = r.IsForwarded || strings.HasPrefix(r.UserAgent, "JGit/")
 	r.mayBeResent = r.IsForwarded && r.Operation == Push && r.Authorization != ""
 }
 

@@ -17,6 +17,7 @@ func TestRequest_DetectProxy_hidesOnlyTheFailureOfAPossibleCopy(t *testing.T) {
 		"direct":             {push: Request{UserAgent: "git/2.39.5"}},
 		"libgit2":            {push: Request{UserAgent: "git/2.0 (libgit2 1.9.0)", ClosesConnection: true}},
 		"forwarded":          {push: Request{IsForwarded: true}, isRefusalHidden: true},
+		"JGit":               {push: Request{UserAgent: "JGit/4.11.9"}, isRefusalHidden: true},
 		"unconfigured nginx": {push: Request{UserAgent: "git/2.39.5", ClosesConnection: true}, isRefusalHidden: true},
 	} {
 		push := test.push
