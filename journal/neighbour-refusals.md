@@ -7,6 +7,4 @@
 the main job, which ran at half of its peak. Its p99 rose 1.8 to 9.1 times. Three of the six earlier windows had been slow before the tenant began, so
 the main job may have overloaded the cluster by itself. That is not confirmed, and nothing was changed.
 
-**Open: slow readers.** A content response that finds no room in the gateway's buffers is read at the speed of its client, and holds its worker
-meanwhile, for at most an hour. Aborting it would fail every archive that is larger than the buffers, so no fix was built.
-Such a reader now [gives up its worker](../docs/isolation.md).
+A slow reader of a content response could hold a worker for an hour. That is [fixed](slow-reader-holds-worker.md).
