@@ -13,7 +13,7 @@ import (
 
 // refreshFromDirectory updates options.existing in one atomic push. Without --force it only adds
 // refs and advances branches, and the source must contain the default branch, so a mistyped name changes nothing.
-func (s *session) refreshFromDirectory(directory string, options importOptions) (*api.Repository, error) {
+func (s *session) refreshFromDirectory(directory string, options importOptions) (_ *api.Repository, err error) {
 	existing := options.existing
 	update := api.UpdateRequest{Labels: options.Labels}
 	if options.TTLSeconds > 0 {
@@ -66,6 +66,11 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 	retainedBranch := previousBranch
 	if defersPruning && hasConflictingRef(source.refs, previousBranch) {
 		retainedBranch, err = s.setTemporaryDefaultBranch(existing.Name, previousTip)
+		defer func() {
+			if err != nil {
+				err = errors.Join(err, s.restoreDefaultBranch(existing, source.defaultBranch, retainedBranch, previousTip))
+			}
+		}()
 	}
 	if defersPruning {
 		source.refspecs = append(source.refspecs, "^"+retainedBranch)
@@ -74,9 +79,6 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 		err = s.pushRefs(source, strings.TrimSpace(s.config.Token), options)
 	}
 	if err != nil {
-		if retainedBranch != previousBranch {
-			err = errors.Join(err, s.restoreDefaultBranch(existing, retainedBranch, previousTip))
-		}
 		return nil, err
 	}
 	refreshed, err := s.verifyImport(s.client, source, existing.Name)

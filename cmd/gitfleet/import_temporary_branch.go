@@ -31,20 +31,25 @@ func (s *session) setTemporaryDefaultBranch(repositoryName, tip string) (refName
 	return branchPrefix + branch, err
 }
 
-// restoreDefaultBranch undoes setTemporaryDefaultBranch, also after a signal. It fails if an unanswered push
-// has deleted previous.DefaultBranch.
-func (s *session) restoreDefaultBranch(previous *api.Repository, temporaryRefName, tip string) error {
+// restoreDefaultBranch undoes setTemporaryDefaultBranch, also after a signal. If the push has
+// deleted previous.DefaultBranch, sourceBranch becomes the default.
+func (s *session) restoreDefaultBranch(previous *api.Repository, sourceBranch, temporaryRefName, tip string) error {
 	uninterrupted := *s
 	uninterrupted.ctx = context.WithoutCancel(s.ctx)
 	id, err := uninterrupted.findRefID(previous.Name, temporaryRefName)
 	if err == nil && id == "" {
 		return nil
 	}
+	branch := previous.DefaultBranch
 	if err == nil {
-		_, err = s.client.GetCommit(uninterrupted.ctx, previous.Name, branchPrefix+previous.DefaultBranch)
+		id, err = uninterrupted.findRefID(previous.Name, branchPrefix+branch)
+	}
+	if err == nil && id == "" {
+		branch = sourceBranch
+		_, err = s.client.GetCommit(uninterrupted.ctx, previous.Name, branchPrefix+branch)
 	}
 	if err == nil {
-		_, err = s.client.UpdateRepository(uninterrupted.ctx, previous.Name, api.UpdateRequest{DefaultBranch: &previous.DefaultBranch})
+		_, err = s.client.UpdateRepository(uninterrupted.ctx, previous.Name, api.UpdateRequest{DefaultBranch: &branch})
 	}
 	if err == nil {
 		err = s.client.DeleteRef(uninterrupted.ctx, previous.Name, temporaryRefName, tip)

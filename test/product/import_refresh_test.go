@@ -1,6 +1,9 @@
 package product
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -151,6 +154,33 @@ func TestImportRenamesDefaultBranchToConflictingName(t *testing.T) {
 		cli.runCommand(arguments...)
 		require.Equal(t, listRefs("."), listRefs(repository.GetAuthenticatedRemote()))
 	}
+}
+
+func TestImportRemovesTemporaryDefaultBranchAfterFailedVerification(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	source := testcluster.NewWorkTree(t, "--initial-branch=release")
+	source.CommitFile("a", nil)
+	repository := runJSON[api.Repository](f.newCommandLine(), "repo", "import", source.Directory, "team/app")
+	source.RunGit("branch", "--move", "release/2")
+	expectedRefs := source.RunGit("ls-remote", "--symref", ".")
+	source.RunGit("branch", "topic")
+
+	nodeURL, err := url.Parse(f.Nodes[0].URL)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(nodeURL)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if !strings.HasSuffix(response.Request.URL.Path, "/git-receive-pack") {
+			return nil
+		}
+		report, err := io.ReadAll(response.Body)
+		response.Body = io.NopCloser(bytes.NewReader(report))
+		return errors.Join(err, f.admin.DeleteRef(t.Context(), repository.Name, "refs/heads/topic", source.RunGit("rev-parse", "topic")))
+	}
+	server := httptest.NewServer(proxy)
+	defer server.Close()
+	cli := commandLine{t, []string{"GITFLEET_URL=" + server.URL, "GITFLEET_TOKEN=" + f.AdminToken}}
+	cli.requireFailure("refs/heads/topic", "repo", "import", source.Directory, repository.Name, "--force", "--prune", "--default-branch=release/2")
+	require.Equal(t, expectedRefs, source.RunGit("ls-remote", "--symref", repository.GetAuthenticatedRemote()))
 }
 
 func TestImportPrunesDefaultBranchWithAmbiguousName(t *testing.T) {
