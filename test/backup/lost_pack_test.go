@@ -10,7 +10,6 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/storage/backup"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -47,12 +46,13 @@ func TestRestore_namesTheForkThatInheritsALostPack(t *testing.T) {
 	f.WaitUntilHealthy()
 
 	report := f.restoreBackup(f.admin, backup.RestoreOptions{})
-	knownbug.ExpectFailure(t, "a repository that has lost its own pack counts as present", func(t require.TestingT) {
-		require.EqualValues(t, 1, report.PresentCount, "only team/early is intact")
-	})
-	require.Len(t, report.Failures, 1)
-	require.Equal(t, "team/late", report.Failures[0].Name)
+	require.EqualValues(t, 1, report.PresentCount, "only team/early is intact")
+	require.Len(t, report.Failures, 2)
+	require.Equal(t, []string{"team/base", "team/late"}, []string{report.Failures[0].Name, report.Failures[1].Name})
 	require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/late"))
-	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{}).Failures)
+	require.Equal(t, report.Failures[:1], f.restoreBackup(f.admin, backup.RestoreOptions{}).Failures)
 	f.requireIntact("team/late", expectedRefs)
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/base"))
+	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{}).Failures)
+	f.requireIntact("team/base", expectedRefs)
 }

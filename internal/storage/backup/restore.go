@@ -166,7 +166,7 @@ func (r *restoration) updateReport(update func(*RestoreReport)) {
 func (r *restoration) recordTakenName(ctx context.Context, source, holder *model.Repository) error {
 	failure := "a repository with this name already exists: delete it, or restore under another name with --as"
 	if snapshot := source.State.GetSnapshot(); holder.State.GetSnapshot() == snapshot || holder.Origin != nil && holder.Origin.Source == snapshot {
-		failure = ""
+		failure = r.checkOwnPacks(ctx, holder)
 		for _, ancestor := range holder.State.Lineage.Ancestors {
 			if message, err := r.getExportError(ctx, ancestor); err != nil {
 				return err
@@ -182,13 +182,30 @@ func (r *restoration) recordTakenName(ctx context.Context, source, holder *model
 			report.addFailure(holder.Name, failure)
 		}
 	})
-	return nil
+	return context.Cause(ctx)
+}
+
+// checkOwnPacks returns why holder does not count as present, or "".
+func (r *restoration) checkOwnPacks(ctx context.Context, holder *model.Repository) (failure string) {
+	if holder.State.Seq == 0 {
+		return ""
+	}
+	if current, err := r.exportCurrentVersion(ctx, holder); err != nil {
+		return "the repository with this name could not be checked; run the command again: " + err.Error()
+	} else if current.HasLostPack {
+		return "the repository with this name has lost a pack: purge it, and restore again"
+	}
+	return ""
+}
+
+func (r *restoration) exportCurrentVersion(ctx context.Context, holder *model.Repository) (*backupapi.ExportResponse, error) {
+	call := &backupapi.ExportCall{Name: holder.Name, Snapshot: holder.State.GetSnapshot()}
+	return decodeValue[backupapi.ExportResponse](callWithRetries(ctx, r.cluster, backupapi.ExportOperation, call))
 }
 
 // mayInherit reads the record of fork again, because a fork releases an ancestor after copying it.
 func (r *restoration) mayInherit(ctx context.Context, fork *model.Repository, ancestor model.Snapshot) bool {
-	call := &backupapi.ExportCall{Name: fork.Name, Snapshot: fork.State.GetSnapshot()}
-	current, err := decodeValue[backupapi.ExportResponse](callWithRetries(ctx, r.cluster, backupapi.ExportOperation, call))
+	current, err := r.exportCurrentVersion(ctx, fork)
 	return err != nil || slices.Contains(current.Repository.State.Lineage.Ancestors, ancestor)
 }
 
