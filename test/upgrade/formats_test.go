@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"maps"
 	"os"
 	"path/filepath"
@@ -24,7 +25,7 @@ var version3Formats = []string{"table j", "table m", "cloned tips", "first rewin
 
 var version4Formats = []string{
 	"row X", "table P", "table y", "table z", "charged record", "landed commit", "fork branch", "collected gaps", "eventless count", "token key", "copied ref bytes", "restore time",
-	"table D", "table L", "separate ref credit", "dropped target", "removed ids",
+	"table D", "table L", "separate ref credit", "dropped target", "removed ids", "extent file with id",
 }
 
 // expectedFormats lists what the data set of each release must contain.
@@ -62,6 +63,7 @@ func visitCatalogs(t *testing.T, node *testcluster.Node, visit func(rows catalog
 func listStoredFormats(t *testing.T, cluster *testcluster.Cluster) []string {
 	formats := formatSet{}
 	for _, node := range cluster.Nodes {
+		formats.addExtentFiles(t, node)
 		visitCatalogs(t, node, func(rows catalog.Store) {
 			formats.addCatalog(rows)
 			for key, value := range rows.Scan("r", "r") {
@@ -85,6 +87,14 @@ func requireEqualCatalogRecords(t *testing.T, cluster *testcluster.Cluster, pref
 		})
 		require.NotEmpty(t, records[index])
 		require.Equal(t, records[0], records[index], "records of %s", node.ID)
+	}
+}
+
+func (s formatSet) addExtentFiles(t *testing.T, node *testcluster.Node) {
+	for path := range node.ListFiles("blobs") {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		s.addIf(bytes.HasSuffix(content, []byte("GFBLOB\x00\x02")), "extent file with id")
 	}
 }
 

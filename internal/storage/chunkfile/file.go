@@ -27,6 +27,7 @@ type File struct {
 	inode      uint64
 	size       int64
 	fileSize   int64
+	idSuffix   []byte // nil in format version 1
 	fetch      FetchFunc
 	generation uint64
 
@@ -52,7 +53,8 @@ func Open(path string, fetch FetchFunc) (*File, error) {
 	}
 	f, err := newFile(file, fetch)
 	if err == nil {
-		if f.size, f.checksums, err = readTrailer(file, f.fileSize); err != nil {
+		f.idSuffix = readIDSuffix(file, f.fileSize)
+		if f.size, f.checksums, err = readTrailer(file, f.getTrailerEnd()); err != nil {
 			err = cmp.Or(checkVersion(file, f.fileSize), err)
 		}
 	}

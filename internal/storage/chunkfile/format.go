@@ -5,6 +5,7 @@
 // offsets. The block table is one CRC-32 per 4 KiB of content. The trailer is the checksum of
 // each chunk, the content size (8 bytes), a CRC-32 of both, and a magic string with the format
 // version. A chunk's checksum is the CRC-32 of its part of the block table. Integers are big-endian.
+// WriteID adds the extent id after the trailer.
 package chunkfile
 
 import (
@@ -23,7 +24,7 @@ const ChunkBytes = 512 << 10
 
 const (
 	signature     = "GFBLOB"
-	formatVersion = 1
+	formatVersion = 2
 	magic         = signature + "\x00\x01"
 	footerBytes   = int64(8 + crc32.Size + len(magic))
 )

@@ -1,6 +1,7 @@
 package chunkfile
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -36,12 +37,15 @@ func (f *File) Scrub(ctx context.Context, limiter *rate.Limiter) error {
 
 // scrubTrailer rewrites a damaged trailer from the copy that Open has verified.
 func (f *File) scrubTrailer(device io.ReaderAt) error {
-	_, _, err := readTrailer(device, f.fileSize)
+	_, _, err := readTrailer(device, f.getTrailerEnd())
+	if err == nil && !bytes.Equal(readIDSuffix(device, f.fileSize), f.idSuffix) {
+		err = errors.New("the extent id after the trailer has changed")
+	}
 	if err == nil {
 		return nil
 	}
 	f.reportDamage(err)
-	if _, err := f.file.WriteAt(encodeTrailer(f.size, f.checksums), GetTableEnd(f.size)); err != nil {
+	if _, err := f.file.WriteAt(append(encodeTrailer(f.size, f.checksums), f.idSuffix...), GetTableEnd(f.size)); err != nil {
 		return err
 	}
 	return f.file.Sync()

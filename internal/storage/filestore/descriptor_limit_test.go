@@ -1,7 +1,6 @@
 package filestore
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,10 +13,11 @@ func TestAcquire_readsMoreExtentsThanTheDescriptorLimit(t *testing.T) {
 	const descriptorLimit = 384
 	filetest.SetDescriptorLimit(t, descriptorLimit)
 	store := startStores(t)[0]
-	replicateContent(t, testContent, store)
+	spool := createSpool(t, store, testContent[:1])
+	spool.Finish(nil)
 	for index := range uint64(descriptorLimit) {
 		id := model.Stage{Shard: 1, Index: 1000 + index}.NewExtentID(0)
-		require.NoError(t, os.Link(store.getPath(testID), store.getPath(id)))
+		require.NoError(t, store.Pull(t.Context(), id, spool.Extent()))
 		file, err := store.Acquire(id)
 		require.NoError(t, err)
 		file.Release()

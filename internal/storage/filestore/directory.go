@@ -58,6 +58,11 @@ func syncPaths(paths ...string) error {
 // Install makes a finished file of the temporary directory the durable extent id,
 // replacing any earlier file.
 func (s *Store) Install(id model.ExtentID, temporaryPath string) error {
+	if s.nodes.GetClusterVersion() >= model.ClusterVersion4 {
+		if err := chunkfile.WriteID(temporaryPath, id); err != nil {
+			return err
+		}
+	}
 	if err := syncPaths(temporaryPath); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ var unlimited = rate.NewLimiter(rate.Inf, 0)
 func TestScrub_restoresEveryPartOfAnUnreadFile(t *testing.T) {
 	for part, offset := range map[string]int64{
 		"first chunk": 0, "last chunk": testExtent.Size - 1, "block table": testExtent.Size + 600, "trailer": chunkfile.GetTableEnd(testExtent.Size),
+		"extent id": chunkfile.GetTableEnd(testExtent.Size) + 50,
 	} {
 		t.Run(part, func(t *testing.T) {
 			stores := startStores(t)

@@ -31,6 +31,9 @@ func (s *Store) serveChunks(request chunkfile.Request, send chunkfile.SendFunc) 
 		return err
 	}
 	defer file.Release()
+	if size := request.Extent.Size; size > 0 && size != file.Size() { // A repair does not state the size.
+		return status.Errorf(status.Unavailable, "extent %s has %d bytes on node %v, expected size %d", id, file.Size(), s.network.Self(), size)
+	}
 	return send(replicaSource{store: s, id: id, file: file}, "replica")
 }
 

@@ -5,6 +5,7 @@ package filestore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -157,6 +158,10 @@ func (s *Store) openFile(id model.ExtentID, hasExisted bool) (*chunkfile.File, e
 	file, err := chunkfile.Open(s.getPath(id), func(ctx context.Context, index int, store func(chunkfile.Chunk) error) error {
 		return s.FetchChunk(ctx, model.Extent{ID: id}, index, store)
 	})
+	if err == nil && file.HasOtherID(id) {
+		file.Release()
+		err = fmt.Errorf("open %s: %w", file.Path(), status.Errorf(status.Unavailable, "the file has the id of another extent"))
+	}
 	if err == nil {
 		return file, nil
 	}
