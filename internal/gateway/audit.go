@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/json"
-	"log/slog"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -10,18 +9,23 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
 )
 
 // serveAuditedRoute logs every change that was or may have been applied, except the changes of refs,
 // which the feeds record. Unlike the log of failures, it has no rate limit.
 func (s *Server) serveAuditedRoute(c *call, route *route) error {
-	isAudited := route.method != http.MethodGet && route.permission != auth.Push
-	if isAudited && s.config.IsLogBacklogged != nil && s.config.IsLogBacklogged() {
+	if route.method == http.MethodGet || route.permission == auth.Push {
+		return s.serveRoute(c, route)
+	}
+	if s.config.IsLogBacklogged != nil && s.config.IsLogBacklogged() {
 		return status.Errorf(status.Unavailable, "the log output of this node is blocked, so it cannot record the change in the audit log")
 	}
-	err := s.serveRoute(c, route)
-	if !isAudited || route.metrics == backupMetrics && c.input == nil {
+	c.auditRecord, c.isBackupCall = s.config.AuditLog.NewRecord(), route.metrics == backupMetrics
+	err := panics.CatchPanic(status.OutcomeUnknown, func() error { return s.serveRoute(c, route) })
+	if !c.isAudited() {
 		return err
 	}
 	outcome := "applied"
@@ -30,13 +34,32 @@ func (s *Server) serveAuditedRoute(c *call, route *route) error {
 	}
 	if err != nil && !c.hasBegun {
 		if code := getPublicCode(status.GetCode(err)); code != status.OutcomeUnknown && code != status.Internal {
+			c.auditRecord.Discard()
 			return err
 		}
 		outcome = "unknown"
 	}
+	failpoint.WaitIfHeld(failpoint.RequestAudit)
+	c.auditRecord.Write(c.listAuditAttributes(outcome)...)
+	return err
+}
+
+// isAudited is false for the calls of a backup or restore that set no input.
+func (c *call) isAudited() bool {
+	return c.auditRecord != nil && (!c.isBackupCall || c.input != nil)
+}
+
+// saveAuditRecord must precede the change, which can commit although this process ends.
+func (c *call) saveAuditRecord() {
+	if c.isAudited() {
+		c.auditRecord.Save(c.listAuditAttributes("unknown")...)
+	}
+}
+
+func (c *call) listAuditAttributes(outcome string) []any {
 	attributes := []any{
 		"method", c.method, "path", auth.RedactTokens(c.request.URL.RequestURI()), "outcome", outcome, "request_id", c.id,
-		"client_address", findClientAddress(c.request, s.config.TrustedProxies).String(), "token_id", formatTokenID(c.claims.ID),
+		"client_address", findClientAddress(c.request, c.config.TrustedProxies).String(), "token_id", formatTokenID(c.claims.ID),
 	}
 	if c.claims.Label != "" {
 		attributes = append(attributes, "token_label", c.claims.Label)
@@ -48,8 +71,7 @@ func (s *Server) serveAuditedRoute(c *call, route *route) error {
 	if !c.issuedToken.IsZero() {
 		attributes = append(attributes, "issued_token_id", c.issuedToken.String())
 	}
-	slog.Info("audit", attributes...)
-	return err
+	return attributes
 }
 
 func formatTokenID(id model.TokenID) string {

@@ -136,6 +136,7 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 		published.SelfProtections = 0
 	}
 	c.input = map[string]string{"name": published.Name, "id": request.Import.Repo.String(), "source_id": published.Origin.Source.Repo.String()}
+	c.saveAuditRecord()
 	var err error
 	if !published.ParentID.IsZero() {
 		err = c.checkShard(published.ParentID.Shard())

@@ -36,6 +36,7 @@ func (c *backupCall) restoreRevocations() ([]byte, error) {
 		return nil, err
 	}
 	c.input = map[string]int{"token_count": len(request.Tokens)}
+	c.saveAuditRecord()
 	err := c.server.config.Router.CallEachShard(c.ctx, func(ctx context.Context, shard model.ShardID) error {
 		_, err := router.Call(ctx, c.server.config.Router, backupapi.RestoreRevocations, &backupapi.Revocations{Shard: uint32(shard), Tokens: request.Tokens})
 		return err

@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/auditlog"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
@@ -45,6 +46,9 @@ type call struct {
 	isRefUnchanged bool
 	// issuedToken is the id of the token in the response, if there is one.
 	issuedToken model.TokenID
+	// auditRecord is nil unless the route is audited. isBackupCall is valid with it.
+	auditRecord  *auditlog.Record
+	isBackupCall bool
 }
 
 // serveCall runs handler and reports its error: as JSON, or by aborting a response that has begun.
@@ -128,6 +132,7 @@ func (s *Server) serveRoute(c *call, route *route) error {
 	c.reservation = s.admission.NewReservation(c.ctx, key)
 	defer c.reservation.Release()
 	if route.class == nil {
+		c.saveAuditRecord()
 		return route.handler(c)
 	}
 	var err error
@@ -142,6 +147,7 @@ func (s *Server) serveRoute(c *call, route *route) error {
 	if err := c.reservation.Enter(c.ctx, route.class); err != nil {
 		return err
 	}
+	c.saveAuditRecord()
 	return route.handler(c)
 }
 

@@ -38,7 +38,11 @@ func (c *call) decodeBody(input any, limit int64) error {
 		return err
 	}
 	c.input = input
-	return decodeJSON(body, input)
+	if err := decodeJSON(body, input); err != nil {
+		return err
+	}
+	c.saveAuditRecord()
+	return nil
 }
 
 func decodeJSON(body []byte, input any) error {

@@ -25,6 +25,7 @@ import (
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/auditlog"
 	"gitfleet/internal/support/connlimit"
 )
 
@@ -68,6 +69,7 @@ type Config struct {
 	PublicURL string
 	// IsLogBacklogged reports whether an audit record could be dropped. It may be nil.
 	IsLogBacklogged func() bool
+	AuditLog        *auditlog.Log
 	// TrustedProxies lists the senders whose X-Forwarded-For names the client in the audit log.
 	TrustedProxies []netip.Prefix
 	// MaxRepositoryBytes limits the repositories that have no max_bytes.

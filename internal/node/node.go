@@ -34,6 +34,7 @@ import (
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/auditlog"
 	"gitfleet/internal/worker"
 	"gitfleet/internal/worker/cgroup"
 )
@@ -56,6 +57,7 @@ type node struct {
 
 	identity    plan.Identity
 	versionGate *versiongate.Gate
+	auditLog    *auditlog.Log
 	directory   *placement.Directory
 	network     *transport.Network
 	extents     *filestore.Store
@@ -74,7 +76,10 @@ type node struct {
 // running requests and closes every component.
 func Run(ctx context.Context, config Config) (err error) {
 	n := &node{config: config, failures: make(chan error, 1), fileProbe: health.NewFileProbe()}
-	defer func() { err = errors.Join(err, n.closeComponents()) }()
+	defer func() {
+		err = errors.Join(err, n.closeComponents())
+		n.auditLog.Flush()
+	}()
 	for _, start := range []func() error{
 		n.applyConfig, n.openDataDirectory, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
 		n.openStorage, n.startWorkers, n.openShards, n.startReplication,
@@ -128,7 +133,9 @@ func (n *node) openDataDirectory() error {
 		return err
 	}
 	n.closers = append(n.closers, lock.Close)
-	n.versionGate, err = versiongate.Open(n.config.DataDirectory, n.config.Name)
+	if n.versionGate, err = versiongate.Open(n.config.DataDirectory, n.config.Name); err == nil {
+		n.auditLog = auditlog.Open(filepath.Join(n.config.DataDirectory, "audit"), n.config.LogOutput)
+	}
 	return err
 }
 
@@ -205,7 +212,7 @@ func (n *node) openShards() (err error) {
 	n.owner = owner.NewService(owner.Config{
 		Network: n.network, Directory: n.directory, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
 		RestoreWindow: n.config.RestoreWindow, UnreachableRetention: n.config.UnreachableRetention, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
-		IsLogBacklogged: n.config.LogOutput.IsBacklogged,
+		IsLogBacklogged: n.config.LogOutput.IsBacklogged, AuditLog: n.auditLog,
 	})
 	n.addCloser(snapshot.Serve(snapshot.Config{
 		Network: n.network, Directory: n.directory, Workers: n.workers, WorkerMux: n.workerMux, Chunks: n.cache,
@@ -257,7 +264,7 @@ func (n *node) startGateway() (err error) {
 		Network: n.network, Directory: n.directory, Cluster: n.placement, SlowRequestThreshold: n.config.SlowRequestThreshold, PublicURL: n.config.PublicURL,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
 		TrustedProxies: n.config.TrustedProxies, IdleTimeout: n.config.IdleTimeout, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
-		IsLogBacklogged: n.config.LogOutput.IsBacklogged,
+		IsLogBacklogged: n.config.LogOutput.IsBacklogged, AuditLog: n.auditLog,
 	})
 	if err != nil {
 		return err

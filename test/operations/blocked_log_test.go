@@ -80,7 +80,17 @@ func TestBlockedLogOutput_killLosesNoAuditRecords(t *testing.T) {
 	t.Parallel()
 	blocked, pipe := fillLogPipe(t)
 	blocked.Kill()
-	knownbug.ExpectFailure(t, "a node that is killed while its log output is blocked loses audit records", func(t require.TestingT) {
+	blocked.Start()
+	blocked.WaitUntilReady()
+	requireAuditRecords(t, pipe)
+}
+
+func TestBlockedLogOutput_lostDiskLosesNoAuditRecords(t *testing.T) {
+	t.Parallel()
+	blocked, pipe := fillLogPipe(t)
+	blocked.Kill()
+	blocked.RemoveData()
+	knownbug.ExpectFailure(t, "a node that never restarts with its disk loses its pending audit records", func(t require.TestingT) {
 		requireAuditRecords(t, pipe)
 	})
 }

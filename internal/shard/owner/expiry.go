@@ -3,7 +3,6 @@ package owner
 import (
 	"cmp"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"gitfleet/internal/shard/catalog"
@@ -77,6 +76,6 @@ func (l leader) auditExpiry(expiry catalog.Outcome, auditOutcome string) {
 		return
 	}
 	for _, repository := range expiry.Expired {
-		slog.Info("audit", "method", "EXPIRE", "path", "/v1/repos/"+repository.Name, "outcome", auditOutcome, "request_id", requestID)
+		l.service.config.AuditLog.NewRecord().Write("method", "EXPIRE", "path", "/v1/repos/"+repository.Name, "outcome", auditOutcome, "request_id", requestID)
 	}
 }

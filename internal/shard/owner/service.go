@@ -28,6 +28,7 @@ import (
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/auditlog"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker"
@@ -59,6 +60,7 @@ type Config struct {
 	MaxRepositoryBytes int64
 	// IsLogBacklogged reports whether an audit record could be dropped.
 	IsLogBacklogged func() bool
+	AuditLog        *auditlog.Log
 
 	// stepHook is nil outside tests.
 	stepHook stepHook

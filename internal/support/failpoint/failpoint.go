@@ -35,6 +35,9 @@ const CatalogWrite Name = "catalog-write"
 // ExpiryAudit is reached when an expiry has deleted a repository and the owner has not logged its audit record.
 const ExpiryAudit Name = "expiry-audit"
 
+// RequestAudit is reached when a gateway has served a change and has not logged its audit record.
+const RequestAudit Name = "request-audit"
+
 // LowDiskSpace makes a node see 300 MiB of free space.
 const LowDiskSpace Name = "low-disk-space"
 

@@ -111,6 +111,13 @@ func (w *Writer) Flush() {
 	<-lastLine.written
 }
 
+// IsEmpty reports whether the output has taken every line.
+func (w *Writer) IsEmpty() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.queue) == 0
+}
+
 // IsBacklogged reports whether half of the queue is in use. The other half is for the lines of running requests.
 func (w *Writer) IsBacklogged() bool {
 	w.mutex.Lock()
