@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/client"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/shard/shardapi"
@@ -25,23 +26,22 @@ import (
 func TestRestore_countsAFlattenedForkThatRetainsPrunedObjects(t *testing.T) {
 	t.Parallel()
 	f, tree := startFixture(t, 2), testcluster.NewWorkTree(t)
-	getName := func(namespace string, depth int) string { return fmt.Sprint(namespace, "/level-", depth) }
 	const prunedDepth = actorapi.MaxAncestors
 	var commits []string
-	f.Nodes[0].CreateRepository(getName("team", 0))
+	f.Nodes[0].CreateRepository(getLevelName("team", 0))
 	for depth := range prunedDepth + 2 {
-		commits = append(commits, f.pushFile(tree, getName("team", depth), inlineBytes))
-		f.forkRepository(getName("team", depth), api.ForkRequest{Name: getName("team", depth+1)})
+		commits = append(commits, f.pushFile(tree, getLevelName("team", depth), inlineBytes))
+		f.forkRepository(getLevelName("team", depth), api.ForkRequest{Name: getLevelName("team", depth+1)})
 	}
-	tree.RunGit("push", "--force", f.getRemote(getName("team", prunedDepth)), commits[prunedDepth-1]+":main")
-	require.Equal(t, 2, f.pruneNow(getName("team", prunedDepth)).RetainingForks)
+	tree.RunGit("push", "--force", f.getRemote(getLevelName("team", prunedDepth)), commits[prunedDepth-1]+":main")
+	require.Equal(t, 2, f.pruneNow(getLevelName("team", prunedDepth)).RetainingForks)
 
 	// The second backup is one of restored repositories.
 	for _, options := range []backup.RestoreOptions{{Selection: "team", NewName: "first"}, {Selection: "first", NewName: "second"}} {
 		f.createBackup(f.admin)
 		require.Empty(t, f.restoreBackup(f.admin, options).Failures)
-		pruned := getName(options.NewName, prunedDepth)
-		expectedNames := []string{getName(options.NewName, prunedDepth+1), getName(options.NewName, prunedDepth+2)}
+		pruned := getLevelName(options.NewName, prunedDepth)
+		expectedNames := []string{getLevelName(options.NewName, prunedDepth+1), getLevelName(options.NewName, prunedDepth+2)}
 		require.True(t, f.isCommitReadable(expectedNames[0], commits[prunedDepth]))
 		f.forkRepository(pruned, api.ForkRequest{Name: pruned + "-" + options.NewName})
 		require.Equal(t, expectedNames, f.pruneNow(pruned).RetainingForkNames)
@@ -173,7 +173,7 @@ func (f *fixture) mergeMain(target, source, strategy string) {
 	require.NoError(f.t, err)
 }
 
-func TestPrune_knownIssueOmitsACopyOfObjectsOutsideTheSample(t *testing.T) {
+func TestPrune_namesTheCopyOfAnEarlierPruneAfterALargeOne(t *testing.T) {
 	t.Parallel()
 	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
 	f.Nodes[0].CreateRepository("team/base")
@@ -187,39 +187,69 @@ func TestPrune_knownIssueOmitsACopyOfObjectsOutsideTheSample(t *testing.T) {
 	f.pushFile(tree, "team/base", inlineBytes)
 	f.mergeMain("team/child", "team/base", api.StrategyMerge)
 	require.Equal(t, []string{"team/child"}, rewindAndPrune())
+	for range 2 {
+		f.pushFullSample(tree, "team/base")
+		require.Equal(t, []string{"team/child"}, rewindAndPrune())
+	}
+}
+
+// pushFullSample pushes as many files as model.Repository.RemovedIDs holds.
+func (f *fixture) pushFullSample(tree *testcluster.WorkTree, name string) {
 	for index := range model.MaxRemovedIDs {
-		require.NoError(t, os.WriteFile(filepath.Join(tree.Directory, fmt.Sprint("added-", index)), fmt.Append(nil, index), 0o600))
+		require.NoError(f.t, os.WriteFile(filepath.Join(tree.Directory, fmt.Sprint("added-", index)), fmt.Append(nil, index), 0o600))
 	}
 	tree.RunGit("add", ".")
-	f.pushFile(tree, "team/base", inlineBytes)
-	names := rewindAndPrune()
+	f.pushFile(tree, name, inlineBytes)
+}
+
+func TestPrune_knownIssueOmitsACopyOfObjectsOutsideTheSample(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/child"})
+	f.pushFullSample(tree, "team/base")
+	for _, name := range []string{"team/base", "team/child"} {
+		tree.CommitFile("secret", []byte("secret"))
+		tree.RunGit("push", f.getRemote(name), "HEAD:main")
+		tree.RunGit("reset", "--hard", firstCommit)
+	}
+	tree.RunGit("push", "--force", f.getRemote("team/base"), "HEAD:main")
+	names := f.pruneNow("team/base").RetainingForkNames
 	knownbug.ExpectFailure(t, "retaining_forks omits a fork whose copies are outside the sample of removed objects", func(t require.TestingT) {
 		require.Equal(t, []string{"team/child"}, names)
 	})
 }
 
+const lastDepth = actorapi.MaxAncestors + 2
+
+func getLevelName(namespace string, depth int) string { return fmt.Sprint(namespace, "/level-", depth) }
+
+// createChainWithDeletedForks leaves the levels 0, 1 and lastDepth in the namespace team, and returns the commit of each parent.
+func (f *fixture) createChainWithDeletedForks(tree *testcluster.WorkTree) (commits []string) {
+	f.Nodes[0].CreateRepository(getLevelName("team", 0))
+	for depth := range lastDepth {
+		commits = append(commits, f.pushFile(tree, getLevelName("team", depth), inlineBytes))
+		f.forkRepository(getLevelName("team", depth), api.ForkRequest{Name: getLevelName("team", depth+1)})
+	}
+	for depth := 2; depth < lastDepth; depth++ {
+		require.NoError(f.t, f.admin.PurgeRepository(f.t.Context(), getLevelName("team", depth)))
+	}
+	return commits
+}
+
 func TestRestore_namesAFlattenedDescendantOfDeletedForks(t *testing.T) {
 	t.Parallel()
 	f, tree := startFixture(t, 2), testcluster.NewWorkTree(t)
-	getName := func(namespace string, depth int) string { return fmt.Sprint(namespace, "/level-", depth) }
-	const lastDepth = actorapi.MaxAncestors + 2
-	var commits []string
-	f.Nodes[0].CreateRepository(getName("team", 0))
-	for depth := range lastDepth {
-		commits = append(commits, f.pushFile(tree, getName("team", depth), inlineBytes))
-		f.forkRepository(getName("team", depth), api.ForkRequest{Name: getName("team", depth+1)})
-	}
-	for depth := 2; depth < lastDepth; depth++ {
-		require.NoError(t, f.admin.PurgeRepository(t.Context(), getName("team", depth)))
-	}
+	commits := f.createChainWithDeletedForks(tree)
 	// The second backup is one of restored repositories. The last restore adds a descendant to a live ancestor.
 	for _, options := range []backup.RestoreOptions{
-		{Selection: "team", NewName: "first"}, {Selection: "first", NewName: "copy"}, {Selection: getName("copy", lastDepth), NewName: "copy/single"},
+		{Selection: "team", NewName: "first"}, {Selection: "first", NewName: "copy"}, {Selection: getLevelName("copy", lastDepth), NewName: "copy/single"},
 	} {
 		f.createBackup(f.admin)
 		require.Empty(t, f.restoreBackup(f.admin, options).Failures)
 	}
-	pruned, expectedNames := getName("copy", 1), []string{getName("copy", lastDepth), "copy/single"}
+	pruned, expectedNames := getLevelName("copy", 1), []string{getLevelName("copy", lastDepth), "copy/single"}
 	tree.RunGit("push", "--force", f.getRemote(pruned), commits[0]+":main")
 	require.Equal(t, expectedNames, f.pruneNow(pruned).RetainingForkNames)
 	for _, name := range expectedNames {
@@ -247,8 +277,54 @@ func TestPrune_revealsNoContentOfAnotherNamespace(t *testing.T) {
 
 	f.forkRepository("other/later", api.ForkRequest{Name: "other/restricted", Commit: firstCommit})
 	require.NoError(t, f.admin.PurgeRepository(t.Context(), "other/later"))
-	forkCount := f.pruneNow("team/base").RetainingForks
-	knownbug.ExpectFailure(t, "retaining_forks omits a fork that keeps a hidden copy on disk", func(t require.TestingT) { require.Positive(t, forkCount) })
+	require.Equal(t, []string{"other/restricted"}, f.pruneNow("team/base").RetainingForkNames)
+}
+
+func TestPrune_namesAHiddenCopyOnlyToTheAdminToken(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/root")
+	firstCommit, secretCommit := f.pushFile(tree, "team/root", inlineBytes), f.pushFile(tree, "team/root", inlineBytes)
+	f.forkRepository("team/root", api.ForkRequest{Name: "team/base"})
+	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+	f.pruneNow("team/base")
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/later"})
+	f.pushFile(testcluster.CloneWorkTree(t, f.getRemote("team/later")), "team/later", inlineBytes)
+	require.False(t, f.isCommitReadable("team/later", secretCommit))
+	require.Zero(t, f.pruneNow("team/base").RetainingForks, "team/later inherits only what team/base has hidden")
+
+	tree.RunGit("reset", "--hard", firstCommit)
+	copiedCommit := f.pushFile(tree, "team/base", inlineBytes)
+	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+	f.pruneNow("team/base")
+	tree.RunGit("push", f.getRemote("team/later"), copiedCommit+":refs/heads/copy")
+	f.forkRepository("team/later", api.ForkRequest{Name: "team/restricted", Commit: firstCommit})
+	require.Equal(t, []string{"team/later", "team/restricted"}, f.pruneNow("team/base").RetainingForkNames)
+	token, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
+	require.NoError(t, err)
+	var result api.GarbageCollection
+	f.Nodes[0].WithToken(token.Token).Call(http.MethodPost, "/v1/repos/team/base/gc", nil, &result)
+	require.Equal(t, []string{"team/later"}, result.RetainingForkNames)
+}
+
+func TestRestore_knownIssueOmitsAFlattenedDescendantInABackupOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	commits := f.createChainWithDeletedForks(tree)
+	f.createBackup(interceptedCluster{f.admin, func(operation string, _ []byte, forward func() error) error {
+		if operation == backupapi.DescribeAncestorOperation { // 5c1499f does not have it.
+			return &client.Error{StatusCode: http.StatusBadRequest, Code: client.CodeInvalid}
+		}
+		return forward()
+	}})
+	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"}).Failures)
+	pruned, descendant := getLevelName("copy", 1), getLevelName("copy", lastDepth)
+	tree.RunGit("push", "--force", f.getRemote(pruned), commits[0]+":main")
+	names := f.pruneNow(pruned).RetainingForkNames
+	require.True(t, f.isCommitReadable(descendant, commits[1]))
+	knownbug.ExpectFailure(t, "a backup from before cluster version 4 does not link a flattened fork to its live ancestor", func(t require.TestingT) {
+		require.Equal(t, []string{descendant}, names)
+	})
 }
 
 func TestRestore_namesAGrandchildWithACopyOfItsLiveRoot(t *testing.T) {

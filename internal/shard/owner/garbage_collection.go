@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
@@ -114,10 +115,10 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	if call.IsImmediate && !collected.State.Collected.IsZero() {
 		l.service.config.Chunks.RequestEarlyExpiry()
 	}
-	forkCount, forkNames, err := l.findRetainingForks(ctx, collected, call.Target.TokenID.IsZero())
+	forks, err := l.findRetainingForks(ctx, collected, call.Target.TokenID.IsZero())
 	return &shardapi.CollectResponse{
 		RemovedObjectCount: max(before.ObjectCount+removed.RemovedObjectCount, after.ObjectCount), RemovedBytes: max(before.Bytes+removed.RemovedBytes, after.Bytes),
-		SizeBytes: collected.SizeBytes, RetainingForkCount: forkCount, RetainingForkNames: forkNames,
+		SizeBytes: collected.SizeBytes, RetainingForkCount: forks.ReadableCount, RetainingForkNames: forks.LiveNames,
 	}, err
 }
 
@@ -155,6 +156,13 @@ func (l leader) collectGarbage(ctx context.Context, id model.RepoID, isImmediate
 // attemptCollection returns nil if the result was outdated when it was to be committed.
 func (l leader) attemptCollection(id model.RepoID, isImmediate bool, requester *shardapi.CollectCall, running *runningCollection) (*actorapi.StageResponse, error) {
 	running.minOrdinal.Store(nil)
+	var copiedIDs []object.ID
+	if isImmediate && requester != nil { // Only an immediate collection displaces model.Repository.RemovedIDs.
+		var err error
+		if copiedIDs, err = l.listCopiedIDs(id, requester.Target.TokenID.IsZero()); err != nil {
+			return nil, err
+		}
+	}
 	<-l.startCompaction(id, minorCompaction) // These only wait for the compactions that are running.
 	<-l.startCompaction(id, majorCompaction)
 	var collection *actorapi.CollectionRequest
@@ -166,7 +174,7 @@ func (l leader) attemptCollection(id model.RepoID, isImmediate bool, requester *
 		if collection, err = l.newCollectionRequest(repository, ancestors, isImmediate); err != nil {
 			return err
 		}
-		request.Collection = collection
+		request.Collection, collection.CopiedIDs = collection, copiedIDs
 		if !isImmediate && !collection.HasExpiredMark {
 			l.setInheritedRetention(l.ctx, request, repository, ancestors, l.readExpiryTime())
 		}

@@ -48,6 +48,8 @@ type retainingCall struct {
 	Forks     []model.RepoID
 	// RemovedIDs, unless it is empty, asks for retainingResponse.Candidates. It needs cluster version 4.
 	RemovedIDs []object.ID `msg:",omitempty"`
+	// UnstoredIDs lists those of RemovedIDs that also count if they are hidden from a fork.
+	UnstoredIDs []object.ID `msg:",omitempty"`
 	// HasCandidates is set if Forks inherit no such version. They count only if they have one of RemovedIDs.
 	HasCandidates bool `msg:",omitempty"`
 	// Namespace, unless it is empty, is the only one whose content the count may reveal.
@@ -65,4 +67,6 @@ type retainingResponse struct {
 	Children []model.RepoID
 	// Candidates lists all their own forks.
 	Candidates []model.RepoID `msg:",omitempty"`
+	// CopiedIDs has one of retainingCall.RemovedIDs for each fork that counts because it has some.
+	CopiedIDs []object.ID `msg:",omitempty"`
 }

@@ -233,16 +233,24 @@ func (z *checkLayerCall) Msgsize() (s int) {
 func (z *retainingCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.RemovedIDs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.HasCandidates == false {
+	if z.UnstoredIDs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.HasCandidates == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Namespace == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -286,9 +294,26 @@ func (z *retainingCall) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "UnstoredIDs"
+			o = append(o, 0xab, 0x55, 0x6e, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x49, 0x44, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.UnstoredIDs)))
+			for za0003 := range z.UnstoredIDs {
+				o, err = z.UnstoredIDs[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "UnstoredIDs", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "HasCandidates"
 			o = append(o, 0xad, 0x48, 0x61, 0x73, 0x43, 0x61, 0x6e, 0x64, 0x69, 0x64, 0x61, 0x74, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.HasCandidates)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Namespace"
+			o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
+			o = msgp.AppendString(o, z.Namespace)
 		}
 	}
 	return
@@ -362,10 +387,35 @@ func (z *retainingCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "UnstoredIDs":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnstoredIDs")
+				return
+			}
+			if cap(z.UnstoredIDs) >= int(zb0004) {
+				z.UnstoredIDs = (z.UnstoredIDs)[:zb0004]
+			} else {
+				z.UnstoredIDs = make([]object.ID, zb0004)
+			}
+			for za0003 := range z.UnstoredIDs {
+				bts, err = z.UnstoredIDs[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnstoredIDs", za0003)
+					return
+				}
+			}
 		case "HasCandidates":
 			z.HasCandidates, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HasCandidates")
+				return
+			}
+		case "Namespace":
+			z.Namespace, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Namespace")
 				return
 			}
 		default:
@@ -390,7 +440,11 @@ func (z *retainingCall) Msgsize() (s int) {
 	for za0002 := range z.RemovedIDs {
 		s += z.RemovedIDs[za0002].Msgsize()
 	}
-	s += 14 + msgp.BoolSize
+	s += 12 + msgp.ArrayHeaderSize
+	for za0003 := range z.UnstoredIDs {
+		s += z.UnstoredIDs[za0003].Msgsize()
+	}
+	s += 14 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.Namespace)
 	return
 }
 
@@ -398,12 +452,16 @@ func (z *retainingCall) Msgsize() (s int) {
 func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Candidates == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.CopiedIDs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -437,6 +495,18 @@ func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Candidates[za0003].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Candidates", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "CopiedIDs"
+			o = append(o, 0xa9, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x49, 0x44, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CopiedIDs)))
+			for za0004 := range z.CopiedIDs {
+				o, err = z.CopiedIDs[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CopiedIDs", za0004)
 					return
 				}
 			}
@@ -526,6 +596,25 @@ func (z *retainingResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "CopiedIDs":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopiedIDs")
+				return
+			}
+			if cap(z.CopiedIDs) >= int(zb0005) {
+				z.CopiedIDs = (z.CopiedIDs)[:zb0005]
+			} else {
+				z.CopiedIDs = make([]object.ID, zb0005)
+			}
+			for za0004 := range z.CopiedIDs {
+				bts, err = z.CopiedIDs[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopiedIDs", za0004)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -551,6 +640,10 @@ func (z *retainingResponse) Msgsize() (s int) {
 	s += 11 + msgp.ArrayHeaderSize
 	for za0003 := range z.Candidates {
 		s += z.Candidates[za0003].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0004 := range z.CopiedIDs {
+		s += z.CopiedIDs[za0004].Msgsize()
 	}
 	return
 }

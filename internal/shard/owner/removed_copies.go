@@ -27,29 +27,44 @@ func listCandidateForks(c *catalog.Catalog, parent model.RepoID, removedIDs []ob
 }
 
 // listAbsentRemovedIDs returns those of repository.RemovedIDs that were not pushed to it again, or all if its actor fails.
-func (l leader) listAbsentRemovedIDs(ctx context.Context, repository *model.Repository) []object.ID {
-	visible, _ := l.selectVisibleObjects(ctx, repository, repository.RemovedIDs)
-	return slices.DeleteFunc(slices.Clone(repository.RemovedIDs), func(id object.ID) bool { return slices.Contains(visible, id) })
+// With includesHidden it also omits those that repository has only hidden, which each later fork inherits.
+func (l leader) listAbsentRemovedIDs(ctx context.Context, repository *model.Repository, includesHidden bool) []object.ID {
+	present, _ := l.selectPresentObjects(ctx, repository, repository.RemovedIDs, includesHidden)
+	return slices.DeleteFunc(slices.Clone(repository.RemovedIDs), func(id object.ID) bool { return slices.Contains(present, id) })
 }
 
-// hasRemovedObject reports whether fork serves one of call.RemovedIDs.
-func (l leader) hasRemovedObject(ctx context.Context, fork *model.Repository, call *retainingCall) (hasObject, isKnown bool) {
+// listCopiedIDs returns actorapi.CollectionRequest.CopiedIDs. It leaves half of the sample to the new collection.
+func (l leader) listCopiedIDs(id model.RepoID, isAdmin bool) ([]object.ID, error) {
+	repository, err := l.replica.GetLiveRepository(id)
+	if err != nil || len(repository.RemovedIDs) == 0 {
+		return nil, err
+	}
+	forks, err := l.findRetainingForks(l.ctx, repository, isAdmin)
+	copiedIDs := slices.DeleteFunc(slices.Clone(repository.RemovedIDs), func(id object.ID) bool { return !slices.Contains(forks.CopiedIDs, id) })
+	return copiedIDs[:min(len(copiedIDs), model.MaxRemovedIDs/2)], err
+}
+
+// selectRemovedObjects returns those of call.RemovedIDs that fork serves, or else those of call.UnstoredIDs that it stores.
+func (l leader) selectRemovedObjects(ctx context.Context, fork *model.Repository, call *retainingCall) (ids []object.ID, isKnown bool) {
 	if call.Namespace != "" && model.GetNamespace(fork.Name) != call.Namespace {
-		return false, true
+		return nil, true
 	}
 	if fork.Phase == model.PendingFork || fork.Phase == model.Importing {
-		return false, true // The record has no lineage yet.
+		return nil, true // The record has no lineage yet.
 	}
 	if fork.State.Seq == 0 && fork.ParentID == call.Ancestor && fork.Origin == nil {
-		return false, true // It has only the version that it pins.
+		return nil, true // It has only the version that it pins.
 	}
-	visible, err := l.selectVisibleObjects(ctx, fork, call.RemovedIDs)
+	ids, err := l.selectPresentObjects(ctx, fork, call.RemovedIDs, false)
+	if err == nil && len(ids) == 0 && len(call.UnstoredIDs) > 0 && fork.State.Lineage.RestrictedCount > 0 {
+		ids, err = l.selectPresentObjects(ctx, fork, call.UnstoredIDs, true)
+	}
 	code := status.GetCode(err)
-	return len(visible) > 0, err == nil || code == status.NotFound || code == status.SnapshotLost
+	return ids, err == nil || code == status.NotFound || code == status.SnapshotLost
 }
 
-func (l leader) selectVisibleObjects(ctx context.Context, repository *model.Repository, ids []object.ID) ([]object.ID, error) {
-	list, err := callActor(ctx, l, repository.State.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: repository.GetActorState(), Candidates: ids})
+func (l leader) selectPresentObjects(ctx context.Context, repository *model.Repository, ids []object.ID, includesHidden bool) ([]object.ID, error) {
+	list, err := callActor(ctx, l, repository.State.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: repository.GetActorState(), Candidates: ids, IncludesHidden: includesHidden})
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
@@ -19,10 +20,10 @@ const (
 	retainingPageSize = 512
 )
 
-// findRetainingForks returns the number of descendants of repository that have objects which it has collected.
-// It is 0 only if no fork pins such a version or has one of repository.RemovedIDs.
+// findRetainingForks returns the descendants of repository that have objects which it has collected.
+// ReadableCount is 0 only if no fork pins such a version or has one of repository.RemovedIDs.
 // A fork whose shard does not answer in time counts without its own forks.
-func (l leader) findRetainingForks(ctx context.Context, repository *model.Repository, isAdmin bool) (count int, liveNames []string, err error) {
+func (l leader) findRetainingForks(ctx context.Context, repository *model.Repository, isAdmin bool) (total retainingResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, transport.ShortTimeout)
 	defer cancel()
 	state := &repository.State
@@ -31,14 +32,17 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 		candidates = listCandidateForks(c, state.ID, repository.RemovedIDs, maxRetainingForks)
 		return c.ListRetainingForks(state.ID, state.ID, state.Collected, maxRetainingForks)
 	}); err != nil {
-		return 0, nil, err
+		return total, err
 	}
 	call, isVisited := retainingCall{Ancestor: state.ID, Collected: state.Collected}, map[model.RepoID]bool{}
 	if !isAdmin {
 		call.Namespace = model.GetNamespace(repository.Name)
 	}
 	if len(candidates) > 0 {
-		call.RemovedIDs = l.listAbsentRemovedIDs(ctx, repository)
+		call.RemovedIDs = l.listAbsentRemovedIDs(ctx, repository, false)
+		if isAdmin { // The count would confirm another token's guess of a hidden object.
+			call.UnstoredIDs = l.listAbsentRemovedIDs(ctx, repository, true)
+		}
 	}
 	visitLevel := func(level []model.RepoID) {
 		forksByShard := map[model.ShardID][]model.RepoID{}
@@ -49,8 +53,8 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 			}
 		}
 		for _, response := range l.sendRetainingCalls(ctx, call, forksByShard) {
-			count += response.ReadableCount
-			liveNames = append(liveNames, response.LiveNames...)
+			total.ReadableCount += response.ReadableCount
+			total.LiveNames, total.CopiedIDs = append(total.LiveNames, response.LiveNames...), append(total.CopiedIDs, response.CopiedIDs...)
 			retaining, candidates = append(retaining, response.Children...), append(candidates, response.Candidates...)
 		}
 	}
@@ -64,8 +68,9 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 		candidates = nil
 		visitLevel(level)
 	}
-	slices.Sort(liveNames)
-	return max(count, minCount), liveNames, nil
+	slices.Sort(total.LiveNames)
+	total.ReadableCount = max(total.ReadableCount, minCount)
+	return total, nil
 }
 
 func (l leader) sendRetainingCalls(ctx context.Context, template retainingCall, forksByShard map[model.ShardID][]model.RepoID) (responses []*retainingResponse) {
@@ -116,7 +121,11 @@ func (l leader) visitRetainingForks(ctx context.Context, call *retainingCall) (*
 	for _, fork := range readable {
 		isRetaining, isKnown := true, true
 		if call.HasCandidates {
-			isRetaining, isKnown = l.hasRemovedObject(ctx, fork, call)
+			var ids []object.ID
+			ids, isKnown = l.selectRemovedObjects(ctx, fork, call)
+			if isRetaining = len(ids) > 0; isRetaining {
+				response.CopiedIDs = append(response.CopiedIDs, ids[0])
+			}
 		}
 		if isRetaining || !isKnown {
 			response.ReadableCount++

@@ -99,9 +99,12 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		work.Collection.FirstSeq = h.findFirstSeqWithGarbage(ctx, &stage.Repo, request, committed, input, plan)
 	}
 	if stage.ClusterVersion >= model.ClusterVersion4 {
-		if work.Collection.RemovedIDs, err = input.SampleGarbage(ctx, plan); err != nil {
+		sample, err := input.SampleGarbage(ctx, plan)
+		if err != nil {
 			return nil, err
 		}
+		sample = slices.Concat(request.CopiedIDs, sample)
+		work.Collection.RemovedIDs = sample[:min(len(sample), model.MaxRemovedIDs)]
 	}
 	response := newStageResponse(work)
 	response.RemovedObjectCount, response.RemovedBytes = int64(plan.Garbage.Len()), plan.GarbageBytes

@@ -34,6 +34,8 @@ type ListRefsRequest struct {
 	KnownRuns    []model.RefRunHash
 	// Candidates, unless it is empty, asks for no refs, and for those of these commits as Haves that the repository has.
 	Candidates []object.ID `msg:",omitempty"`
+	// IncludesHidden also selects the Candidates that the repository stores but does not serve.
+	IncludesHidden bool `msg:",omitempty"`
 }
 
 // FetchRequest is one inflated git-upload-pack request body.
@@ -183,6 +185,8 @@ type CollectionRequest struct {
 	// IsImmediate selects all. Otherwise only those are removed that were unreachable at MarkSeq, which is pinned or 0.
 	IsImmediate bool
 	MarkSeq     uint64
+	// CopiedIDs, which earlier collections removed and forks still have, precede the new model.CollectionChange.RemovedIDs.
+	CopiedIDs []object.ID `msg:",omitempty"`
 	// HasExpiredMark tells a MarkSeq of 0 that is the Seq of an expired model.GarbageMark from the absence of one.
 	HasExpiredMark bool
 	// DependentCounts has an element for each of the newest ancestors that may be absorbed, newest first:
