@@ -12,5 +12,4 @@ no lock, and an exit could only lose the records.
 
 **Cost.** A node with a blocked log exits only when the reader resumes or closes, or its supervisor kills it.
 
-**Open.** A kill or crash while the output is blocked still loses the queue (`TestBlockedLogOutput_killLosesNoAuditRecords`).
-A fix must hold each response until its record is written, so that a stalled collector stops all creations again, or store the queue on disk. Neither was tried.
+A kill or crash while the output was blocked still lost the queue, which [pending records](audit-records-lost-in-crash.md) fixed.

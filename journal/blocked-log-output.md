@@ -15,4 +15,4 @@ peers. A blocked log impairs no replica, so it is no longer a stall.
 
 **Tests.** `TestBlockedLogOutput_neitherStopsNodeNorLosesAuditRecords`, `TestServeAuditedRoute_refusesChangesWhileLogIsBacklogged`, `TestWriter_*`.
 
-**Cost.** A goroutine for each line. Lines that are queued behind a blocked output are [lost if the node is killed](audit-records-lost-at-exit.md).
+**Cost.** A goroutine for each line. Lines that are queued behind a blocked output are lost if the node is killed, except [audit records](audit-records-lost-in-crash.md).

@@ -5,5 +5,6 @@
 - **Cause:** The restore only exported each inherited layer, which reads no pack file.
 - **Fix:** An export says whether its version has an extent that is marked as lost. An owner of an earlier release omits that key.
 - **Test:** `TestRestore_namesTheForkThatInheritsALostPack`.
-- **Cost:** One scan of a repository's extent rows for each export. The restore still does not check a present repository's own packs.
-- **Open:** The baseline itself therefore counts as present, which the same test shows as an expected failure. No fix has been tried. `beginImport` could return `HasLostExtent` of the holder to `recordTakenName`.
+- **Cost:** One scan of a repository's extent rows for each export.
+- **The baseline itself** still counted as present, because the restore checked only inherited layers. It now exports the current version of each written repository that it would count, and the same test expects that failure.
+  That costs one more sequential call for each of them.

@@ -24,5 +24,5 @@ An independent model-run test of backups found three cases in which `retaining_f
 - **Symptom:** An independent model-run review restored a chain whose intermediate forks were deleted. A prune of the ancestor counted no fork, while the last one served the secret. Release 5c1499f does the same.
 - **Cause:** A restore pins the layers of a lineage and the parent. The flattening removed the ancestor's layer, and the deleted parent has no record that leads to it.
 - **Fix:** From cluster version 4, a backup follows the pins of deleted ancestors, and records the live ones. The restore pins those of which the restored fork has no layer, like a flattened parent.
-- **Cost:** One call of a backup for each distinct parent or pinned ancestor. Earlier backups lack the link, and nothing in them can supply it.
+- **Cost:** One call of a backup for each distinct parent or pinned ancestor. Earlier backups lack the link, and nothing in them can supply it (`TestRestore_knownIssueOmitsAFlattenedDescendantInABackupOfAnEarlierRelease`).
 - **Tests:** `TestRestore_namesAGrandchildWithACopyOfItsLiveRoot` and `TestRestore_namesAFlattenedDescendantOfDeletedForks`.

@@ -7,6 +7,9 @@
 - **Cost:** Up to 256 ids in a record. With 10,000 written forks on three nodes that shared four cores, the request took 0.1 to 0.2 s, and 0.5 s after a restart of all nodes.
 - **Test:** `TestPrune_namesTheForksOfACopiedMerge`.
 - **Regression:** An independent model-run test found that the count confirmed a guessed file of a fork in another namespace. Only the admin token asks those now (`TestPrune_revealsNoContentOfAnotherNamespace`).
-- **Open:** A restricted fork that keeps a hidden copy on disk is not counted; the same test has the expected failure.
-- **Open:** The sample can omit a fork's copies: a later prune displaces ids, and a squash shares only some blobs. Keeping every id needs storage that grows with each collection. The test is `TestPrune_knownIssueOmitsACopyOfObjectsOutsideTheSample`.
+- **Hidden copies:** A restricted fork that kept a hidden copy on disk was not counted, because its actor reported only visible objects. For the admin token it now reports stored ones, except those that the pruned repository itself
+  stores hidden, which every later fork inherits. For another token the count would confirm a guessed hidden object. The test is `TestPrune_namesAHiddenCopyOnlyToTheAdminToken`.
+- **Displaced ids:** A later prune of 256 objects displaced the ids by which a fork had been named. A prune now first asks the forks, and puts one id of each in front of its own sample
+  (`TestPrune_namesTheCopyOfAnEarlierPruneAfterALargeOne`). So the request asks the forks twice, and waits up to 30 s more for one that does not answer. It keeps only ids that its token may find.
+- **Open:** The sample can omit a fork's copies, because a squash or a push shares only some blobs. Keeping every id needs storage that grows with each collection, and counting every written fork once the sample is full would never let the count reach 0. Neither was built. The test is `TestPrune_knownIssueOmitsACopyOfObjectsOutsideTheSample`.
   For the same reason the sample cannot clear a fork that a pin has counted, so the known overcounts remain.

@@ -9,16 +9,13 @@ Independent model-run tests of commit fffb84b and later ones reported these. Non
 | Files of three repositories remained 80 s after everything was purged. Orphaned pins are suspected: `reconcilePins` checks 32 for each shard every 30 s | In 1 of 5 runs after `recreate-shard`, and in 2 runs after interrupted restores |
 | Behind a proxy, a refused push becomes 504, so an import is not retried under overload | Only by reading. The 504 is [deliberate](resent-pushes.md#http-proxies): a refusing gateway cannot ask the owner for an earlier copy |
 | With injected disk errors, 18 requests got 500 with `mkdir …/tmp: file exists`. `os.MkdirAll` probably reports that when its `stat` fails | In one run |
-| An import whose verification fails may keep its temporary default branch | Only by reading |
 | Two pushes to restored forks got 504 as possible copies | In one run |
 | A cancelled checkpoint's worker may rename an old database over an installed snapshot | Only by reading, and a second reading contradicts it: `worker.Call` returns only after the response or the worker's exit, its caller holds the database's lock, and the installation takes all those locks |
 | A large push or a prune of a busy repository may repeatedly lose its unpinned version | Not reproduced beside 861 small pushes with `--checkpoint-bytes=1MiB`: 41 of 41 pushes of 20 MiB succeeded, and 7 of 10 prunes; the other 3 were refused for disk space. Long waits for a worker were not tried |
 | A shard outage of about a minute may make a backup partial | In one run an outage of 50 s gave a complete backup. By reading, one that ends between a repository's last attempt and the next listing omits it; the backup is then `partial` and names it |
-| A gateway that crashes between a commit and its audit record leaves the change unaudited, although the manual promises a record for each | Only by reading: `serveAuditedRoute` logs after the change. No reproduction was tried |
 | Forced shallow pushes got "shallow update not allowed" during continuous prunes | 12 of 757 |
 | The mirror push of dulwich reports failures for the `.have` pseudo-refs, and `compare` with the empty tree as its base gets 404 | In one test of clients |
 | Workers reached 119 MiB on a chain of 22 forks whose flattening was refused | Once, without cgroups |
 | An upgrade beside a paused node of 0b2bdf3 left six shards leaderless for a while | Once |
-| Checksums do not cover the extent id, so swapped files may be served | After two packs were swapped on one node, `raw` got 500 instead of the other content. Clones and repairs were not tried |
 
 [The upgrade test's gaps](upgrade-test-coverage.md) are listed separately.

@@ -140,6 +140,7 @@ func writeVersion4Scenarios(d *dataSet, namespace string) []string {
 	for _, writeScenario := range version4Scenarios {
 		writeScenario(d, namespace)
 	}
+	d.pushCommit(d.createRepository(namespace+"/extent-file", "sha1"), largePushBytes)
 	d.verify(d.cluster.Nodes...)
 	killBeforeExpiryAudit(d, namespace+"/expired")
 	requireEqualCatalogRecords(d.t, d.cluster, namespace)
