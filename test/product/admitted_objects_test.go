@@ -28,6 +28,5 @@ func TestAdmittedObjectNeedsNoSecondAdmission(t *testing.T) {
 	w.CommitFile("other", nil)
 	w.RunGit("push")
 	w.RunGit("revert", "--no-edit", "HEAD~")
-	_, err = w.TryGit("push")
-	knownbug.ExpectFailure(t, "a push cannot restore an admitted file that was deleted", func(t require.TestingT) { require.NoError(t, err) })
+	w.RunGit("push")
 }

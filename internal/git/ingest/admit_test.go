@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -111,6 +112,21 @@ func TestIndexPack_acceptsAdmittedObjectsInLaterPushes(t *testing.T) {
 	gittest.PushPack(t, store, second.Encode())
 	// An object that a restricted fork hides is not admitted in that fork.
 	requireRejection(t, store.WithVisibility(func(location odb.Location) bool { return location.Pack > 0 }), first.Encode(), "invalid pack")
+}
+
+func TestIndexPack_restoresOnlyAControlFileThatAnAncestorHasAdmitted(t *testing.T) {
+	var stored gittest.PackBuilder
+	modules := encodeTree(object.ModeFile, ".gitmodules", stored.AddObject(object.TypeBlob, []byte(unsafeGitmodules)))
+	root := stored.AddCommit([]byte("root"))
+	tip := stored.AddCommit([]byte("tip"), stored.AddCommit([]byte("deletion"), stored.AddCommitOfTree(stored.AddObject(object.TypeTree, modules), root)))
+	store, _ := admitPack(t, newStore(t, object.SHA1), stored.Encode(), "gitmodulesUrl")
+	encodeRestoration := func(parent object.ID) []byte {
+		var pushed gittest.PackBuilder
+		pushed.AddCommitOfTree(pushed.AddObject(object.TypeTree, slices.Concat(modules, encodeTree(object.ModeFile, "other", pushed.AddObject(object.TypeBlob, nil)))), parent)
+		return pushed.Encode()
+	}
+	gittest.PushPack(t, store, encodeRestoration(tip))
+	requireRejection(t, store, encodeRestoration(root), "gitmodulesUrl")
 }
 
 func TestIndexPack_neverAdmitsUnparsableObjects(t *testing.T) {

@@ -1,9 +1,12 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
 )
 
 const (
@@ -11,6 +14,8 @@ const (
 	maxRememberedBlobs = 1 << 16
 	// maxSearchedTrees bounds the memory of a search through trees.
 	maxSearchedTrees = 30_000
+	// maxAncestorSearchBytes ends the search of older commits, which delays the refusal of a push.
+	maxAncestorSearchBytes = 64 << 20
 )
 
 // controlFile is a blob that a tree names as files.
@@ -74,7 +79,7 @@ func (c *controlFileChecker) markChecked(file controlFile) bool {
 	return true
 }
 
-// reportStoredFailures reports the stored blobs that failed, except those that a stored parent
+// reportStoredFailures reports the stored blobs that failed, except those that a stored ancestor
 // of the pushed commits already has as the same control file. Such a blob was admitted, or
 // predates the check, and would otherwise block every later commit.
 func (c *controlFileChecker) reportStoredFailures(ctx context.Context) error {
@@ -88,23 +93,26 @@ func (c *controlFileChecker) reportStoredFailures(ctx context.Context) error {
 			isQueued[id], queue = true, append(queue, id)
 		}
 	}
-	c.visitParentTrees(enqueueTree)
-	for next := 0; next < len(queue) && len(c.storedFailures) > 0; next++ {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		tree, err := c.loadObject(queue[next], true)
-		if err != nil {
-			return err
-		}
-		for entries := c.store.GetFormat().IterateTree(tree.Content); entries.Next(); {
-			if entry := &entries.Entry; entry.Mode.GetType() == object.TypeTree {
-				enqueueTree(entry.GetID())
-			} else {
-				delete(c.storedFailures, controlFile{entry.GetID(), entry.GetControlFiles()})
+	enqueueRoot := func(commit odb.Location) {
+		enqueueTree(c.store.ListPacks()[commit.Pack].Index.GetID(c.store.GetCommit(commit).Tree))
+	}
+	// The trees of all parents are searched before those of older commits.
+	parents := c.listStoredParents()
+	for _, parent := range parents {
+		enqueueRoot(parent)
+	}
+	next, commitCount := 0, 0
+	err := revwalk.NewWalker(c.store, revwalk.NewContextMonitor(ctx)).WalkCommits(&revwalk.Range{Include: parents}, func(commit odb.Location) (bool, error) {
+		for enqueueRoot(commit); next < len(queue) && len(c.storedFailures) > 0; next++ {
+			if err := cmp.Or(ctx.Err(), c.searchTree(queue[next], enqueueTree)); err != nil {
+				return false, err
 			}
 		}
-		tree.Buffer.Release()
+		commitCount++
+		return len(c.storedFailures) > 0 && max(commitCount, len(queue)) < maxSearchedTrees && c.workBytes < maxAncestorSearchBytes, nil
+	})
+	if err != nil {
+		return err
 	}
 	for file, violation := range c.storedFailures {
 		c.violations.add(object.TypeBlob, file.id, violation)
@@ -112,17 +120,38 @@ func (c *controlFileChecker) reportStoredFailures(ctx context.Context) error {
 	return nil
 }
 
-// visitParentTrees visits the tree of each stored parent of the pack's commits.
-func (c *controlFileChecker) visitParentTrees(visitTree func(object.ID)) {
+// searchTree removes the control files of the stored tree id from c.storedFailures, and visits its subtrees.
+func (c *controlFileChecker) searchTree(id object.ID, visitSubtree func(object.ID)) error {
+	tree, err := c.loadObject(id, true)
+	if err != nil {
+		return err
+	}
+	defer tree.Buffer.Release()
+	for entries := c.store.GetFormat().IterateTree(tree.Content); entries.Next(); {
+		if entry := &entries.Entry; entry.Mode.GetType() == object.TypeTree {
+			visitSubtree(entry.GetID())
+		} else {
+			delete(c.storedFailures, controlFile{entry.GetID(), entry.GetControlFiles()})
+		}
+	}
+	return nil
+}
+
+// listStoredParents returns up to maxSearchedTrees different stored parents of the pack's commits.
+func (c *controlFileChecker) listStoredParents() (parents []odb.Location) {
+	var listed revwalk.Set
 	for position := range c.index.Len() {
 		if c.index.GetType(position) != object.TypeCommit {
 			continue
 		}
 		commit := c.index.GetCommit(position)
 		for number := range commit.CountParents() {
-			if parent, isStored := c.store.FindHash(c.index.GetHash(commit.GetParent(number))); isStored {
-				visitTree(c.store.ListPacks()[parent.Pack].Index.GetID(c.store.GetCommit(parent).Tree))
+			parent, isStored := c.store.FindHash(c.index.GetHash(commit.GetParent(number)))
+			if isStored && !listed.Contains(parent) && len(parents) < maxSearchedTrees {
+				listed.Add(parent)
+				parents = append(parents, parent)
 			}
 		}
 	}
+	return parents
 }
