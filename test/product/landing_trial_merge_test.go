@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"gitfleet/internal/support/knownbug"
 )
 
 func TestLandingTrialMerge(t *testing.T) {
@@ -29,7 +27,7 @@ func testLandingAcceptsARegeneratedLargeBinary(f *fixture, namespace string) {
 	w.RunGit("pull", "--no-rebase", "--no-commit", "--strategy-option=theirs")
 	w.CommitFile("lines", []byte(padding+"regenerated"))
 	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
-	knownbug.ExpectFailure(f.t, "a merge that regenerates a binary above 4 MiB is refused without a revert", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(f.t, err)
 }
 
 func testLandingAcceptsSiblingEditsOfALargeText(f *fixture, namespace string) {
@@ -50,7 +48,7 @@ func testLandingAcceptsSiblingEditsOfALargeText(f *fixture, namespace string) {
 	w.CommitFile("lines", []byte(formatNumberedLines(5, 15)+padding))
 	w.RunGit("pull", "--no-rebase", "--no-edit")
 	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
-	knownbug.ExpectFailure(f.t, "a merge of two copies that edit a text above 4 MiB is refused without a revert", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(f.t, err)
 }
 
 func testLandingKeepsARevertInAFilePairedByBaseName(f *fixture, namespace string) {
@@ -69,9 +67,7 @@ func testLandingKeepsARevertInAFilePairedByBaseName(f *fixture, namespace string
 	w.RunGit("pull", "--no-rebase", "--no-edit")
 	require.Contains(f.t, w.RunGit("show", "HEAD:lib/lines"), "edited line 5")
 	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
-	knownbug.ExpectFailure(f.t, "a merging pull restores a reverted change in a file that Git pairs by base name", func(t require.TestingT) {
-		require.ErrorContains(t, err, "reapplies")
-	})
+	require.ErrorContains(f.t, err, "reapplies")
 }
 
 func testLandingKeepsTheRevertOfAnEditedInsertion(f *fixture, namespace string) {
@@ -85,7 +81,5 @@ func testLandingKeepsTheRevertOfAnEditedInsertion(f *fixture, namespace string) 
 	w.CommitFile("lines", []byte(strings.Join(lines[:5], "")+"inserted # comment\n"+strings.Join(lines[6:], "")))
 	w.RunGit("pull", "--no-rebase", "--no-edit")
 	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
-	knownbug.ExpectFailure(f.t, "a merging pull restores an edited insertion beside a deleted line", func(t require.TestingT) {
-		require.ErrorContains(t, err, "reapplies")
-	})
+	require.ErrorContains(f.t, err, "reapplies")
 }

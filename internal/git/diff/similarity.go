@@ -8,6 +8,8 @@ import (
 const (
 	// RenamePercent is the similarity from which Git pairs a deleted and an added file.
 	RenamePercent = 50
+	// UniqueNamePercent is the similarity from which Git pairs the only two files with one base name, even if another is more similar.
+	UniqueNamePercent = 75
 	// ScorePerPercent converts a similarity to the result of Signature.MeasureScore.
 	ScorePerPercent = 600
 	// Git cuts a file into chunks at each line feed and after maxChunkBytes, and hashes them modulo

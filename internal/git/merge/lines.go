@@ -22,17 +22,16 @@ func (m *treeMerge) mergeBlobs(path string, nodes [3]diff.Node) (id object.ID, c
 		return id, "changed on both sides, and .gitattributes sets how it is merged", err
 	}
 	var contents [3][]byte
-	isComparable := true
 	for version, node := range nodes {
 		content, isRead, err := m.readSmallObject(node.ID)
-		isComparable = isComparable && isRead && diff.IsComparable(content)
-		if !isComparable && (!m.prefersOurs || diff.IsBinary(content) || err != nil) {
-			return id, conflictNotText, err
+		if !isRead || !diff.IsComparable(content) {
+			if !m.prefersOurs || err != nil {
+				return id, conflictNotText, err
+			}
+			id, err = m.selectLargeBlob(nodes)
+			return id, "", err
 		}
 		contents[version] = content
-	}
-	if !isComparable { // Git can merge a large text, so the result may have their change.
-		return nodes[theirs].ID, "", nil
 	}
 	merged, conflict, err := m.mergeTexts(contents)
 	if conflict != "" || err != nil {
@@ -128,6 +127,7 @@ func (m *treeMerge) combineHunks(texts []*diff.Text, ourHunks, theirHunks []diff
 
 // hasAppliedHunk reports whether ourLines have hunk, which is their only change in a conflicting region. They must have its
 // new lines and none of its old ones. If it has no new lines, they must not outnumber theirLines, or an old one may only be edited.
+// A deleted neighbor can cancel such a line in that count, so no line may resemble an old one either.
 func hasAppliedHunk(texts []*diff.Text, hunk diff.Hunk, ourLines, theirLines []byte) bool {
 	newLines := texts[theirs].GetLines(hunk.NewStart, hunk.NewEnd)
 	if !bytes.HasPrefix(ourLines, newLines) && !bytes.Contains(ourLines, append([]byte("\n"), newLines...)) {
@@ -142,10 +142,17 @@ func hasAppliedHunk(texts []*diff.Text, hunk diff.Hunk, ourLines, theirLines []b
 	}
 	countLines(ourLines, 1)
 	countLines(theirLines, -1)
+	var addedLines, removedLines, neighborLines []string
 	for line := range bytes.Lines(texts[base].GetLines(hunk.OldStart, hunk.OldEnd)) {
-		if excessCounts[string(bytes.TrimSpace(line))] > 0 {
+		text := string(bytes.TrimSpace(line))
+		if excessCounts[text] > 0 {
 			return false
 		}
+		removedLines = append(removedLines, text)
 	}
-	return len(newLines) > 0 || totalExcess <= 0
+	for text, count := range excessCounts {
+		addedLines = append(addedLines, slices.Repeat([]string{text}, max(count, 0))...)
+		neighborLines = append(neighborLines, slices.Repeat([]string{text}, max(-count, 0))...)
+	}
+	return len(newLines) > 0 || totalExcess <= 0 && !hasEditedLine(addedLines, removedLines, neighborLines)
 }

@@ -147,7 +147,7 @@ func (c *mergeCheck) checkParents(local, upstream odb.Location) error {
 		if !landed.isSibling {
 			mergedOriginals = append(mergedOriginals, original)
 		}
-		mayRestore, err := c.mayRestorePartialChange(landed, upstream)
+		mayRestore, err := c.mayRestorePartialChange(landed, local, upstream)
 		if landed.isSibling && (mayRestore || isRefusal(err)) {
 			return newRefusal("merged commit %.12s possibly reapplies %.12s, which has landed and was undone; rebase and drop it",
 				c.store.GetID(original), c.store.GetID(landed.commit))
@@ -181,7 +181,7 @@ func (c *mergeCheck) restoresWholeChange(landed landedCopy, upstream odb.Locatio
 
 // mayRestorePartialChange merges the original of landed into upstream. That original and its ancestors have landed, so
 // whatever this changes was undone. The result is false if the tip has that change again, or the author has provably removed it.
-func (c *mergeCheck) mayRestorePartialChange(landed landedCopy, upstream odb.Location) (bool, error) {
+func (c *mergeCheck) mayRestorePartialChange(landed landedCopy, local, upstream odb.Location) (bool, error) {
 	original, upstreamTree := c.added[landed.originalIndex], c.getTreeID(upstream)
 	bases, err := c.findTrialBases(landed, upstream)
 	if err != nil {
@@ -189,7 +189,7 @@ func (c *mergeCheck) mayRestorePartialChange(landed landedCopy, upstream odb.Loc
 	}
 	trial := NewWorkspace(c.ctx, c.store)
 	defer trial.Release()
-	trial.prefersOurs = true
+	trial.prefersOurs, trial.localTree = true, c.getTreeID(local)
 	restoredTree, err := trial.MergeCommits(upstream, original, bases)
 	if restoredTree == upstreamTree || err != nil {
 		return false, err

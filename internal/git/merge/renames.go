@@ -81,25 +81,21 @@ func (m *treeMerge) addEditedSource(path string, nodes [3]diff.Node) error {
 }
 
 // followRename records to which path side has renamed the file of edit. Unless Git certainly finds that rename, it adds a conflict.
-// With m.prefersOurs, it suffices that the two files are most similar to each other.
 func (m *treeMerge) followRename(side int, edit diff.Change, deleted, added []diff.Change) error {
 	target, isUnique, err := m.findRenameTarget(edit, deleted, added)
 	isCertain := false
 	if isUnique && err == nil {
 		isCertain, err = m.isCertainlySimilar(edit.Old, target.New)
 	}
-	if !isCertain && m.prefersOurs && err == nil {
-		target, err = m.findBestMatch(edit, added)
-		if target.Path != "" && err == nil {
-			var source diff.Change
-			source, err = m.findBestMatch(target, deleted)
-			isCertain = source.Path == edit.Path
-		}
-	}
 	if !isCertain {
 		m.addConflict(edit.Path, "changed on one side, and deleted or ambiguously renamed on the other")
 		return err
 	}
+	return m.addRenameTarget(side, edit, target)
+}
+
+// addRenameTarget records that side has renamed the file of edit to target.
+func (m *treeMerge) addRenameTarget(side int, edit, target diff.Change) error {
 	if m.renames.targets == nil {
 		m.renames.targets, m.renames.isAboveTarget = map[string][3]diff.Node{}, map[string]bool{}
 	}
@@ -124,6 +120,12 @@ func (m *treeMerge) checkRenames(roots [3]object.ID) error {
 		var deleted, added []diff.Change
 		if err := m.collectChanges(&deleted, &added).CompareTrees("", roots[base], roots[side]); err != nil {
 			return err
+		}
+		if m.prefersOurs {
+			if err := m.followTrialRenames(side, roots[base], deleted, added); err != nil {
+				return err
+			}
+			continue
 		}
 		for _, edit := range m.renames.editedSources[side] {
 			if err := m.followRename(side, edit, deleted, added); err != nil || m.hasEnoughConflicts() {
@@ -176,27 +178,6 @@ func (m *treeMerge) findSimilarFiles(file diff.Change, candidates []diff.Change)
 		}
 	}
 	return similar, nil
-}
-
-// findBestMatch returns the most similar of candidates that Git may pair with file, or the zero value.
-func (m *treeMerge) findBestMatch(file diff.Change, candidates []diff.Change) (match diff.Change, err error) {
-	node, maxScore := cmp.Or(file.Old, file.New), -1
-	for _, candidate := range candidates {
-		other := cmp.Or(candidate.Old, candidate.New)
-		if other.ID == node.ID {
-			return candidate, nil
-		}
-		isSimilar, err := m.mayBeSimilar(node, other)
-		if err := cmp.Or(err, m.chargeRenameCheck(0, pairWorkBytes)); err != nil {
-			return diff.Change{}, err
-		}
-		if isSimilar {
-			if score := m.renames.signatures[node.ID].MeasureScore(m.renames.signatures[other.ID]); score > maxScore {
-				match, maxScore = candidate, score
-			}
-		}
-	}
-	return match, nil
 }
 
 func (m *treeMerge) mayBeSimilar(first, second diff.Node) (bool, error) {

@@ -59,6 +59,8 @@ type Workspace struct {
 	// prefersOurs resolves conflicting lines and files to our version, and ignores merge attributes.
 	// The result may differ from that of Git, so it must not be stored.
 	prefersOurs bool
+	// localTree accompanies prefersOurs. It is their tree in the merge that is checked, whose changes influence the renames that Git finds.
+	localTree object.ID
 	// acceptsAppliedHunks resolves conflicting lines to our version if that has their hunks. The result must not be stored either.
 	acceptsAppliedHunks bool
 	// identityReadCount is the number of calls of readIdentity.
@@ -99,16 +101,22 @@ func (w *Workspace) getSize(id object.ID) (int64, error) {
 	return w.store.GetEntry(location).Size, nil
 }
 
+// locateForRead fails once the workspace has read more than maxReadBytes or its context has ended.
+func (w *Workspace) locateForRead(id object.ID) (odb.Location, error) {
+	if w.readBytes > maxReadBytes {
+		return odb.Location{}, NewLimitRefusal("the merge reads more than %d bytes of objects", maxReadBytes)
+	}
+	location, err := w.store.Locate(id)
+	return location, cmp.Or(err, w.ctx.Err())
+}
+
 // readObject returns the content of id, which is empty for the zero id.
 func (w *Workspace) readObject(id object.ID) ([]byte, error) {
 	if content, found := w.created[id]; found || id.IsZero() {
 		return content, nil
 	}
-	if w.readBytes > maxReadBytes {
-		return nil, NewLimitRefusal("the merge reads more than %d bytes of objects", maxReadBytes)
-	}
-	location, err := w.store.Locate(id)
-	if err := cmp.Or(err, w.ctx.Err()); err != nil {
+	location, err := w.locateForRead(id)
+	if err != nil {
 		return nil, err
 	}
 	content, err := w.store.Read(location)

@@ -20,9 +20,6 @@ const (
 	pairBytes      = 32
 )
 
-// uniqueNamePercent is the similarity from which Git pairs the only two files with one base name, even if another is more similar.
-const uniqueNamePercent = 75
-
 // rename is the deletion or addition with which another one forms a rename.
 type rename struct {
 	diff.Change
@@ -88,7 +85,7 @@ func (c *comparison) detectRenames() error {
 		}
 		minPercent := diff.RenamePercent
 		if step.needsUniqueName {
-			minPercent = uniqueNamePercent
+			minPercent = diff.UniqueNamePercent
 			pairedGroups = slices.DeleteFunc(pairedGroups, func(group *[2][]*renameCandidate) bool { return len(group[0])*len(group[1]) > 1 })
 		}
 		if step.needsEqualID {

@@ -1,0 +1,97 @@
+package merge
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/diff"
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/support/knownbug"
+)
+
+// takesTheirHunk reports whether the trial merge of contents changes our version.
+func takesTheirHunk(t *testing.T, contents [3][]byte) bool {
+	m := treeMerge{Workspace: NewWorkspace(t.Context(), gittest.NewStore(t, object.SHA1, 1<<20))}
+	m.prefersOurs = true
+	var nodes [3]diff.Node
+	for version, content := range contents {
+		nodes[version] = diff.Node{Mode: object.ModeFile, ID: gittest.ComputeID(object.TypeBlob, content)}
+		m.created[nodes[version].ID] = content
+	}
+	id, conflict, err := m.mergeBlobs("file", nodes)
+	require.NoError(t, err)
+	require.Empty(t, conflict)
+	return id != nodes[ours].ID
+}
+
+// formatRows returns more than diff.MaxLineCount lines. It marks those for which isEdited is true.
+func formatRows(isEdited func(row int) bool) (content []byte) {
+	for row := range diff.MaxLineCount + 10_000 {
+		content = fmt.Appendf(content, "%d,%t\n", row, isEdited(row))
+	}
+	return content
+}
+
+func TestMergeBlobs_findsAnUndoneHunkInALargeText(t *testing.T) {
+	t.Parallel()
+	editRows := func(rows ...int) []byte { return formatRows(func(row int) bool { return slices.Contains(rows, row) }) }
+	baseText, theirText := editRows(), editRows(70_000, 90_000)
+	require.False(t, takesTheirHunk(t, [3][]byte{baseText, editRows(0, 70_000, 90_000, 159_999), theirText}))
+	require.True(t, takesTheirHunk(t, [3][]byte{baseText, editRows(0, 70_000, 90_002, 159_999), theirText}))
+	hasTakenHunk := takesTheirHunk(t, [3][]byte{baseText, formatRows(func(row int) bool { return row%2 == 0 }), theirText})
+	knownbug.ExpectFailure(t, "a trial merge cannot compare texts whose changed regions exceed 150,000 lines", func(t require.TestingT) {
+		require.False(t, hasTakenHunk)
+	})
+}
+
+func TestCondenseTexts_preservesTheResultOfATrialMerge(t *testing.T) {
+	t.Parallel()
+	m := treeMerge{Workspace: NewWorkspace(t.Context(), gittest.NewStore(t, object.SHA1, 1<<20))}
+	m.prefersOurs = true
+	changesOurs := func(contents [3][]byte) bool {
+		merged, conflict, err := m.mergeTexts(contents)
+		require.NoError(t, err)
+		require.Empty(t, conflict)
+		return !bytes.Equal(merged, contents[ours])
+	}
+	changedCount, textCount := 0, *historyCount/5
+	for seed := range textCount {
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		generateLines := func(count int) (lines []string) {
+			for range count {
+				lines = append(lines, []string{"}\n", "\n", fmt.Sprintln(random.Uint64()), fmt.Sprintln(random.Uint64())}[random.IntN(4)])
+			}
+			return lines
+		}
+		editLines := func(lines []string) []string {
+			start := random.IntN(len(lines) + 1)
+			return slices.Concat(lines[:start], generateLines(random.IntN(4)), lines[min(start+random.IntN(4), len(lines)):])
+		}
+		baseLines := generateLines(2000)
+		partialLines := editLines(baseLines)
+		theirLines := editLines(partialLines)
+		ourLines := [...][]string{partialLines, theirLines}[seed%2]
+		for range 1 + random.IntN(20) {
+			ourLines = editLines(ourLines)
+		}
+		var contents [3][]byte
+		for version, lines := range [...][]string{baseLines, ourLines, theirLines} {
+			contents[version] = []byte(strings.Join(lines, ""))
+		}
+		condensed, isComparable := condenseTexts(trimCommonEnds(contents), 1+random.IntN(40))
+		require.True(t, isComparable)
+		expected := changesOurs(contents)
+		require.Equal(t, expected, changesOurs(condensed), "seed %d", seed)
+		if expected {
+			changedCount++
+		}
+	}
+	require.InDelta(t, textCount/2, changedCount, float64(textCount)/5)
+}
