@@ -24,6 +24,7 @@ func (n *node) startHealthMonitor() error {
 	})
 	go n.fileProbe.Run(ctx)
 	go monitor.Run(ctx)
+	go health.RunFailureProbe(ctx, n.extents.CheckDirectories, n.placement.SetExtentStoreFailing)
 	return nil
 }
 

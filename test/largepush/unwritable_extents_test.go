@@ -34,8 +34,10 @@ func TestUnwritableExtentDirectory_movesTheLeadership(t *testing.T) {
 
 	exchangePaths()
 	demotionTimeout := time.After(15 * time.Second) // A faulty node would have lost its vote by then.
-	err := pushCommit()                             // The gateway retries for longer than a failover takes.
-	knownbug.ExpectFailure(t, "a node that cannot store extents stays leader", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, pushCommit())                // The gateway retries for longer than a failover takes.
+	source.CommitFile("large", testcluster.GenerateBytes(2, 2<<20))
+	_, err := source.TryGit("push", owner.GetRemote(repositoryName), "main")
+	knownbug.ExpectFailure(t, "a node that cannot store extents refuses large pushes", func(t require.TestingT) { require.NoError(t, err) })
 
 	// The owner must still vote, or the shard loses its quorum with the next node.
 	<-demotionTimeout

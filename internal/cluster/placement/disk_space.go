@@ -72,6 +72,22 @@ func (c *spaceClassifier) classify(freeBytes int64, isFaulty bool, now time.Time
 	}
 }
 
+// SetExtentStoreFailing declares whether this node cannot store new extents. It then gives up its leaderships
+// as with a full disk, but keeps its votes and replicas. See journal/unwritable-extent-directory.md.
+func (s *Service) SetExtentStoreFailing(isFailing bool) {
+	if s.isExtentStoreFailing.Swap(isFailing) != isFailing {
+		s.Receiver.nodeSignal.Notify()
+	}
+}
+
+// getLeaderFreeBytes returns the space that this node has for large pushes.
+func (s *Service) getLeaderFreeBytes() int64 {
+	if s.isExtentStoreFailing.Load() {
+		return 0
+	}
+	return s.Shards.GetFreeBytes()
+}
+
 // transferToAnyVoter gives the leadership of shard to a target voter with minFreeBytes of space.
 func (s *Service) transferToAnyVoter(ctx context.Context, shard *plan.Shard, group *multiraft.Group, state plan.Group, minFreeBytes int64) error {
 	for index := range shard.Replicas {
@@ -92,7 +108,7 @@ func (s *Service) getRequiredFreeBytes(shard *plan.Shard) int64 {
 	if !slices.Contains(shard.Replicas, s.self) {
 		return 0
 	}
-	return min(s.Shards.GetFreeBytes(), minLeaderFreeBytes+freeBytesHysteresis)
+	return min(s.getLeaderFreeBytes(), minLeaderFreeBytes+freeBytesHysteresis)
 }
 
 // transferLeadership makes node the leader of shard if it has every extent and minFreeBytes of space.

@@ -124,7 +124,7 @@ func (s *Service) restoreVoters(ctx context.Context, view *mapView) {
 
 // startNextStep changes a group that this node leads. Leaving a nearly full disk comes first.
 func (s *Service) startNextStep(ctx context.Context, shard *plan.Shard, group *multiraft.Group) {
-	state, freeBytes := getGroupState(group), s.Shards.GetFreeBytes()
+	state, freeBytes := getGroupState(group), s.getLeaderFreeBytes()
 	step, isDiskFull := plan.FindNextStep(shard.Replicas, state), freeBytes < minLeaderFreeBytes
 	if step.Action == plan.AddLearner { // A node that is down cannot be added, and must not delay the others.
 		view := s.getMap()
@@ -270,7 +270,7 @@ func (s *Service) handlePrepareReplica(ctx context.Context, request *replicaRequ
 		return nil, status.Errorf(status.Conflict, "shard %d is not assigned to node %s", request.Shard, s.Identity.Name)
 	case request.WillLead && !s.hasAllExtents(request.Shard):
 		return nil, status.Errorf(status.Unavailable, "node %s lacks extents of shard %d", s.Identity.Name, request.Shard)
-	case s.Shards.GetFreeBytes() < request.MinFreeBytes:
+	case s.getLeaderFreeBytes() < request.MinFreeBytes:
 		return nil, status.Errorf(status.Unavailable, "node %s has less than %d free bytes", s.Identity.Name, request.MinFreeBytes)
 	}
 	s.Receiver.nodeSignal.Notify()

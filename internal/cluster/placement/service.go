@@ -77,6 +77,8 @@ type Service struct {
 	statusCache statusCache
 	prepared    preparedMap
 	keyLease    keyLease
+	// isExtentStoreFailing is set by SetExtentStoreFailing.
+	isExtentStoreFailing atomic.Bool
 	// lockedShards holds the model.ShardID of each running join, removal or membership step.
 	lockedShards sync.Map
 	// completedMoves maps a model.ShardID to the version of the last move that this node completed.
