@@ -16,4 +16,11 @@ Fetching the catalog again until it matches the files need not end for a busy re
 - **Tests:** `TestFetchSnapshot_installsTheVersionsOfItsCatalog`, `TestFetchSnapshot_getsALaterCheckpointIfTheSourceHasPrunedAVersion`.
 - **Cost:** During a transfer the source keeps the old file of each rewritten database, so a collection erases it only afterwards.
 - **Remaining:** A source with under 1 GiB free keeps no old files, because that would end restore windows and stop writes. A repair still copies the newest file, but the file that it replaces was unreadable.
-- **Open:** A source whose tables are ahead of its own log, after a repair or a snapshot of its own, has no file with the exported version: `TestFetchSnapshot_installsTheVersionsOfItsCatalogIfTheSourceIsAheadOfItsLog`. It sends its file anyway. If that belongs to a dropped history, the log never reaches it, so a refusal would keep the receiver from catching up.
+
+## A source that is ahead of its own log
+
+After a repair or a snapshot of its own, a source can have tables beyond its log, and no file with the exported version.
+
+- **Fix:** If it no longer leads, it fails the fetch. The receiver keeps its state, and copies from the next leader. `TestFetchSnapshot_failsIfAFormerLeaderIsAheadOfItsLog` shows this. The case was not reproduced with separate processes.
+- **Open:** A leader still sends its file: `TestFetchSnapshot_installsTheVersionsOfItsCatalogIfTheSourceIsAheadOfItsLog`. A refusal could last for good. If the file belongs to a dropped history, the log never reaches it.
+  Otherwise a new leader may need the receiver's acknowledgment to commit the entries up to the file's version.

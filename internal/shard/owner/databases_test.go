@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -325,6 +326,19 @@ func TestFetchSnapshot_installsTheVersionsOfItsCatalogIfTheSourceIsAheadOfItsLog
 	knownbug.ExpectFailure(t, "a copied database has pruned the version of its replica's log", func(t require.TestingT) {
 		require.NoError(t, repodb.Verify(follower.directory, version))
 	})
+}
+
+func TestFetchSnapshot_failsIfAFormerLeaderIsAheadOfItsLog(t *testing.T) {
+	t.Parallel()
+	receiver, source, target, _ := startWithStoredRepository(t)
+	source.appendDroppedEffects(receiver.getState(target).GetSnapshot())
+	require.NoError(t, repodb.Remove(receiver.directory, target.ID))
+	var err error
+	waitUntil(t, func() bool { // A dial can time out on a busy machine.
+		_, _, err = receiver.getReplica().FetchSnapshot(t.Context(), source.network.Self())
+		return err == nil || strings.Contains(err.Error(), "does not lead")
+	})
+	require.Error(t, err)
 }
 
 // pushRowExtents makes count pushes that a checkpoint cannot append to the journal.

@@ -123,6 +123,13 @@ func (r *Replica) readDatabaseFile(ctx context.Context, snapshot model.Snapshot,
 		return err
 	}
 	defer file.Close()
+	// A leader sends such a file, because it may need the receiver to commit the log up to TableSeq.
+	if state.TableSeq > appliedSeq {
+		if group, err := r.GetGroup(); err != nil || group.GetStatus().Leader != r.config.Network.Self() {
+			return status.Errorf(status.Unavailable, "the tables of repository %s are at seq %d, and this replica has applied seq %d and does not lead",
+				snapshot.Repo, state.TableSeq, appliedSeq)
+		}
+	}
 	// The next fetch would fail too if this replica cannot retain files or write a checkpoint at TableSeq.
 	if snapshot.Seq < state.TableSeq && state.TableSeq <= appliedSeq && r.config.Disk.CheckFreeBytes(diskspace.MinForExtents) == nil {
 		if group, err := r.GetGroup(); err == nil && group.Checkpoint(ctx) == nil {
