@@ -70,14 +70,20 @@ func (l leader) flattenBeforeFork(ctx context.Context, parent *model.RepoState) 
 	}
 }
 
-// waitForCollection returns false if ctx ends before the running collection of id does.
+// waitForCollection returns false if the running collection of id outlasts ctx or its forkDeadline.
 func (l leader) waitForCollection(ctx context.Context, id model.RepoID) bool {
 	running, found := l.shard.collections.Load(id)
 	if !found {
 		return true
 	}
+	collection := running.(*runningCollection)
+	ctx, cancel := context.WithDeadline(ctx, collection.forkDeadline)
+	defer cancel()
+	if ctx.Err() != nil {
+		return false
+	}
 	select {
-	case <-running.(*runningCollection).finished:
+	case <-collection.finished:
 		return true
 	case <-ctx.Done():
 		return false

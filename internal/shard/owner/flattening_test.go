@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	_ "unsafe" // Required by go:linkname.
 
 	"github.com/stretchr/testify/require"
@@ -80,6 +81,16 @@ func TestOwner_keepsTheLineageAfterAFlatteningAboveTheGrowthLimit(t *testing.T) 
 // The purge of a parent starts a collection of its fork, so in a chain of short-lived repositories each fork can meet one.
 func TestFork_flattensItsParentAfterARunningCollection(t *testing.T) {
 	t.Parallel()
+	require.Len(t, forkDuringCollection(t, time.Now().Add(time.Hour)).Ancestors, 2)
+}
+
+func TestFork_doesNotWaitForACollectionAfterItsForkDeadline(t *testing.T) {
+	t.Parallel()
+	require.Len(t, forkDuringCollection(t, time.Now()).Ancestors, actorapi.MaxAncestors+2)
+}
+
+// forkDuringCollection returns the lineage of a fork whose parent is due for flattening, and has a collection that ends when the fork waits for it.
+func forkDuringCollection(t *testing.T, forkDeadline time.Time) model.Lineage {
 	const shard = 2
 	c := startRoutedCluster(t)
 	l := c.waitForLeader(shard)
@@ -88,7 +99,7 @@ func TestFork_flattensItsParentAfterARunningCollection(t *testing.T) {
 		newest = c.createRepository(shardapi.CreateRequest{Target: c.newTarget(shard), Parent: new(newest)})
 		tip = c.requirePush(newCommitPush(newest, tip, fmt.Sprint(level)))
 	}
-	id, running := c.findRepository(newest).State.ID, &runningCollection{finished: make(chan struct{})}
+	id, running := c.findRepository(newest).State.ID, &runningCollection{finished: make(chan struct{}), forkDeadline: forkDeadline}
 	l.shard.collections.Store(id, running)
 	go func() {
 		select {
@@ -99,5 +110,5 @@ func TestFork_flattensItsParentAfterARunningCollection(t *testing.T) {
 		close(running.finished)
 	}()
 	fork := c.createRepository(shardapi.CreateRequest{Target: c.newTarget(shard), Parent: &newest})
-	require.Len(t, c.findRepository(fork).State.Lineage.Ancestors, 2)
+	return c.findRepository(fork).State.Lineage
 }

@@ -29,6 +29,8 @@ type runningCollection struct {
 	// minOrdinal is nil until the collection has chosen its version.
 	minOrdinal atomic.Pointer[int64]
 	finished   chan struct{}
+	// forkDeadline ends the wait of all forks, because the pin batches of a parent would otherwise each wait in turn.
+	forkDeadline time.Time
 }
 
 // runHousekeeping collects the garbage whose retention has ended, and reviews lineages.
@@ -126,7 +128,7 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 // otherwise those whose retention has ended. ctx only bounds the wait for another collection.
 // requester is nil for housekeeping.
 func (l leader) collectGarbage(ctx context.Context, id model.RepoID, isImmediate bool, requester *shardapi.CollectCall) (removed *actorapi.StageResponse, err error) {
-	running := &runningCollection{finished: make(chan struct{})}
+	running := &runningCollection{finished: make(chan struct{}), forkDeadline: time.Now().Add(maxCollectionWait)}
 	for {
 		other, isBusy := l.shard.collections.LoadOrStore(id, running)
 		if !isBusy {
