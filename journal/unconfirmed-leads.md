@@ -13,9 +13,15 @@ Independent model-run tests of commit fffb84b and later ones reported these. Non
 | A cancelled checkpoint's worker may rename an old database over an installed snapshot | Only by reading, and a second reading contradicts it: `worker.Call` returns only after the response or the worker's exit, its caller holds the database's lock, and the installation takes all those locks |
 | A large push or a prune of a busy repository may repeatedly lose its unpinned version | Not reproduced beside 861 small pushes with `--checkpoint-bytes=1MiB`: 41 of 41 pushes of 20 MiB succeeded, and 7 of 10 prunes; the other 3 were refused for disk space. Long waits for a worker were not tried |
 | A shard outage of about a minute may make a backup partial | In one run an outage of 50 s gave a complete backup. By reading, one that ends between a repository's last attempt and the next listing omits it; the backup is then `partial` and names it |
-| Forced shallow pushes got "shallow update not allowed" during continuous prunes | 12 of 757 |
-| The mirror push of dulwich reports failures for the `.have` pseudo-refs, and `compare` with the empty tree as its base gets 404 | In one test of clients |
+| `compare` with the empty tree as its base gets 404 | In one test of clients |
 | Workers reached 119 MiB on a chain of 22 forks whose flattening was refused | Once, without cgroups |
 | An upgrade beside a paused node of 0b2bdf3 left six shards leaderless for a while | Once |
+
+Two leads were reproduced, and the answers are right:
+
+| Observation | Explanation |
+| --- | --- |
+| Forced shallow pushes get "shallow update not allowed" during continuous prunes | Another forced push had made the clone's commit unreachable, and a prune removed it. It got 404 after 37 of 37 such refusals. With three shallow pushers it was readable after 1 of 51, probably because another had pushed it again. On separate branches, 285 of 285 pushes succeeded. Stock git gives the same answer after `gc --prune=now` |
+| The mirror push of dulwich 1.2.17 reports failures for `.have` | dulwich asks to delete every advertised name that it lacks. Stock git with alternates refuses that too ("funny refname"), and both update the branches. dulwich also pushes `HEAD`, which only gitfleet refuses, so an atomic mirror push fails with or without `.have` lines |
 
 [The upgrade test's gaps](upgrade-test-coverage.md) are listed separately.

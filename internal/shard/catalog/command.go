@@ -34,7 +34,7 @@ type Command struct {
 	RestoreWindow int64 `msg:"rw,omitempty"`
 	// PushSteps, from cluster version 4, updates a Pusher. Every replica's owner also caches it. It needs no operation.
 	PushSteps []model.PushStep `msg:"ps,omitempty"`
-	// ForwardedLandings has the indexes in PushSteps of the landings that came through an HTTP proxy, or were accepted without a ref event.
+	// ForwardedLandings has the indexes in PushSteps of the landings that came through an HTTP proxy, or left their branch unchanged.
 	ForwardedLandings []int `msg:"fl,omitempty"`
 
 	// Create adds a live repository or a pending fork.

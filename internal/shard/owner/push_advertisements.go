@@ -99,13 +99,13 @@ func (l leader) addPushStep(command *catalog.Command, origin *pushOrigin, result
 
 // logRejectedPush keeps the next owner from giving a copy the advertisement that the push of origin consumed.
 // The rejection of a landing is definite only with its row, because its copy has no old id to compare.
-func (l leader) logRejectedPush(origin *pushOrigin) error {
+func (l leader) logRejectedPush(origin *pushOrigin, isForwarded bool) error {
 	step := origin.step
 	step.IsRejected = true
-	if origin.isLogged && origin.isForwardedLanding {
+	if origin.hasLanding && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
 		return l.logPushSteps([]model.PushStep{step}, []int{0})
 	}
-	if origin.isLogged && origin.consumed.id != 0 {
+	if isForwarded && origin.isLogged && origin.consumed.id != 0 {
 		_ = l.logPushSteps([]model.PushStep{step}, nil) // The rejection is definite even if this fails.
 	}
 	return nil

@@ -14,8 +14,8 @@ import (
 type pushOrigin struct {
 	step     model.PushStep
 	isLogged bool
-	// isForwardedLanding is set for a push with a landing that came through an HTTP proxy.
-	isForwardedLanding bool
+	// hasLanding is set if an update is a landing, and isForwardedLanding if it also came through an HTTP proxy.
+	hasLanding, isForwardedLanding bool
 	// consumed is the advertisement that the push took from the record. Its id is 0 if there was none.
 	consumed pushAdvertisement
 	// advertisedSeq is the newest sequence number at which the refs may have been advertised to the push, or 0.
@@ -28,6 +28,9 @@ type pushOrigin struct {
 	hasPrevious bool
 	// hasLanded is set if that push is known to have been applied, and its only update is a landing.
 	hasLanded bool
+	// wasRejected is set if the last push of the same updates with the same token was rejected, at or after rejectedSeq.
+	wasRejected bool
+	rejectedSeq uint64
 	// If there is a sign of an original, a search must cover the effects after requiredSeq. Otherwise it is step.Seq.
 	requiredSeq uint64
 	// The original of a landing is in (landedAfterSeq, landedUntilSeq].
@@ -55,13 +58,13 @@ func hashUpdates(updates []model.RefUpdate) uint64 {
 func (l leader) beginPush(state *model.RepoState, request *shardapi.PushRequest) (*pushOrigin, error) {
 	origin := &pushOrigin{step: l.newPushStep(state, &request.Target), requiredSeq: state.Seq}
 	origin.step.UpdatesHash, origin.step.AppliedAfterSeq = hashUpdates(request.Updates), state.Seq
-	hasLanding := slices.ContainsFunc(request.Updates, protocol.IsLanding)
-	origin.isForwardedLanding = request.IsForwarded && hasLanding
+	origin.hasLanding = slices.ContainsFunc(request.Updates, protocol.IsLanding)
+	origin.isForwardedLanding = request.IsForwarded && origin.hasLanding
 	var stored catalog.Pusher
 	var landing *catalog.ForwardedLanding
 	err := l.replica.ViewCatalog(func(c *catalog.Catalog) error {
 		stored = c.GetPusher(&origin.step)
-		if hasLanding {
+		if origin.hasLanding {
 			landing = c.GetForwardedLanding(&origin.step)
 		}
 		return nil
@@ -100,6 +103,7 @@ func (o *pushOrigin) readRecord(record *pusherRecord, request *shardapi.PushRequ
 	}
 	isRepeated := previous.repository == record.repository
 	o.hasPrevious = isRepeated && (previous.isApplied || previous.undecidedCount != 0)
+	o.wasRejected, o.rejectedSeq = isRepeated && previous.isRejected, previous.seq
 	switch {
 	case isRepeated: // A proxy's copy can overtake the original, and the client has then been told of the rejection.
 		o.isCopy = request.IsForwarded && previous.isRejected && (lacksAdvertisement || o.consumed.seq < previous.seq)
@@ -131,6 +135,8 @@ func (o *pushOrigin) readRecord(record *pusherRecord, request *shardapi.PushRequ
 		}
 	case request.HasMarker || request.IsForwarded && lacksAdvertisement && o.isLogged: // Without the log, every failover loses the advertisement.
 		o.requiredSeq = 0
+	case o.wasRejected && o.hasLanding && len(request.Updates) == 1:
+		o.requiredSeq = previous.seq
 	}
 }
 

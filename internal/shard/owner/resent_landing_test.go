@@ -56,7 +56,7 @@ func TestPush_copyOfALandingWithoutAnEventKeepsARewind(t *testing.T) {
 func TestPush_landingWithoutAnEventIsRecognizedByTheNextOwner(t *testing.T) {
 	t.Parallel()
 	owner, follower := startTwoReplicas(t)
-	for index, test := range []struct{ isForwarded, hasConflict bool }{{true, false}, {false, false}, {true, true}} {
+	for index, test := range []struct{ isForwarded, hasConflict bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
 		for variant := range 4 {
 			hasEarlierRewind, losesRecord := variant&1 != 0, variant&2 != 0
 			name := fmt.Sprint("a/", index, "-", variant)
@@ -81,6 +81,15 @@ func TestPush_landingWithoutAnEventIsRecognizedByTheNextOwner(t *testing.T) {
 			require.Equal(t, test.hasConflict, strings.Contains(p.sendPush(request), "conflict"), name)
 			require.Equal(t, tip, owner.readTip(p.target), name)
 
+			// Without a rewind, a deliberate repetition gets the same answer from the next owner.
+			request = beginLanding()
+			follower.takeLeadership(owner)
+			owner, follower = follower, owner
+			p.node = owner
+			result := p.sendPush(request)
+			require.NotContains(t, result, protocol.PossibleCopyReason, name)
+			require.Equal(t, test.hasConflict, strings.Contains(result, "conflict"), name)
+
 			follower.takeLeadership(owner)
 			owner, follower = follower, owner
 			admin.node, p.node = owner, owner
@@ -88,7 +97,9 @@ func TestPush_landingWithoutAnEventIsRecognizedByTheNextOwner(t *testing.T) {
 				owner.resends.pushers.records.Purge()
 			}
 			admin.requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: tip, New: base})
-			assert.Contains(t, p.sendPush(request), protocol.PossibleCopyReason, name)
+			for range 2 {
+				assert.Contains(t, p.sendPush(request), protocol.PossibleCopyReason, name)
+			}
 			if !assert.Equal(t, base, owner.readTip(p.target), name) {
 				continue
 			}

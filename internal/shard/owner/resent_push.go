@@ -161,6 +161,11 @@ func mayRepeatLanding(search *copySearch, origin *pushOrigin, branch string, obs
 	if origin.hasPrevious { // An original that left branch unchanged has no event of it.
 		return search.hasRewind(branch, max(observedSeq, origin.landedAfterSeq))
 	}
+	if origin.wasRejected { // The rewind may have removed the conflict.
+		if isRewound, err := search.hasRewind(branch, max(observedSeq, origin.rejectedSeq)); isRewound || err != nil {
+			return isRewound, err
+		}
+	}
 	isRewound, err := search.hasRewind(branch, observedSeq)
 	if isRewound && err == nil {
 		_, isRewound, err = search.findLanding(branch, origin.landedAfterSeq, origin.landedUntilSeq, origin.advertisedSeq)
@@ -225,8 +230,8 @@ func (l leader) finishPush(ctx context.Context, write *queuedWrite, response *sh
 	if err == nil && !isCopy && len(rejected) > 0 {
 		isCopy, err = l.checkRejections(ctx, request, origin, rejected)
 	}
-	if err == nil && !isCopy && len(rejected) == len(request.Updates) && request.IsForwarded {
-		err = l.logRejectedPush(origin)
+	if err == nil && !isCopy && len(rejected) == len(request.Updates) {
+		err = l.logRejectedPush(origin, request.IsForwarded)
 	}
 	if err == nil && !isCopy {
 		l.service.resends.pushers.recordOutcome(origin, len(rejected), len(request.Updates))
