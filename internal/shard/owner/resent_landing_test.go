@@ -62,12 +62,14 @@ func TestPush_landingWithoutAnEventIsRecognizedByTheNextOwner(t *testing.T) {
 			name := fmt.Sprint("a/", index, "-", variant)
 			admin := gitPusher{owner, owner.createTarget(name)}
 			p, base := admin.withNewToken(), owner.pushCommit(admin.target, object.ID{})
-			tip := owner.pushCommit(admin.target, base)
+			call := newPushCall(admin.target, base, 0)
+			require.Empty(t, requireCall(owner, shardapi.Push, call).Result)
+			tip := call.Request.Updates[0].New
 			if hasEarlierRewind {
 				admin.requireCommand(newTagUpdates("", 1, tip)...)
 				admin.requireCommand(invertUpdates(newTagUpdates("", 1, tip))...)
 			}
-			source, pack := tip, []byte(nil)
+			source, pack := tip, call.Request.Pack // A collection can remove tip after the rewind.
 			if test.hasConflict {
 				commit := newPushCall(p.target, base, 0).Request
 				source, pack = commit.Updates[0].New, commit.Pack
@@ -109,8 +111,8 @@ func TestPush_landingWithoutAnEventIsRecognizedByTheNextOwner(t *testing.T) {
 			follower.takeLeadership(owner)
 			owner, follower = follower, owner
 			p.node = owner
-			p.sendPush(request)
-			require.Equal(t, source, owner.readTip(p.target), name)
+			result = p.sendPush(request)
+			require.Equal(t, source, owner.readTip(p.target), "%s: %q", name, result)
 		}
 	}
 }
