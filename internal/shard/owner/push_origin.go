@@ -103,7 +103,7 @@ func (o *pushOrigin) readRecord(record *pusherRecord, request *shardapi.PushRequ
 	}
 	isRepeated := previous.repository == record.repository
 	o.hasPrevious = isRepeated && (previous.isApplied || previous.undecidedCount != 0)
-	o.wasRejected, o.rejectedSeq = isRepeated && previous.isRejected, previous.seq
+	o.wasRejected, o.rejectedSeq = previous.isRejected && isRepeated, previous.seq
 	switch {
 	case isRepeated: // A proxy's copy can overtake the original, and the client has then been told of the rejection.
 		o.isCopy = request.IsForwarded && previous.isRejected && (lacksAdvertisement || o.consumed.seq < previous.seq)
