@@ -145,7 +145,7 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 		err = cmp.Or(err, c.checkShard(snapshot.Repo.Shard()))
 	}
 	for _, source := range request.CopySources {
-		err = cmp.Or(err, c.checkShard(source.Shard()))
+		err = cmp.Or(err, c.checkShard(source.ID.Shard()))
 	}
 	return err
 }
@@ -158,14 +158,22 @@ func (c *backupCall) listRecords() ([]byte, error) {
 	if request.Limit < 1 || request.Limit > backupapi.MaxListedRecords {
 		return nil, status.Errorf(status.Invalid, "Limit is %d, expected 1 to %d", request.Limit, backupapi.MaxListedRecords)
 	}
-	page, err := c.server.backend.List(c.ctx, shardapi.ListRequest{Prefix: request.Prefix, AfterName: request.AfterName, Limit: request.Limit})
-	if err != nil {
+	var records shardapi.Repositories
+	for len(records) < request.Limit {
+		limit := min(request.Limit-len(records), api.MaxPageSize) // More records can exceed transport.MaxPayloadBytes.
+		page, err := c.server.backend.List(c.ctx, shardapi.ListRequest{Prefix: request.Prefix, AfterName: request.AfterName, Limit: limit})
+		if err != nil {
+			return nil, err
+		}
+		if records = append(records, page.Repositories...); len(page.Repositories) < limit {
+			break
+		}
+		request.AfterName = records[len(records)-1].Name
+	}
+	if err := limiter.Get().WaitForCPU(c.ctx, backupapi.LimiterKey, limiter.EstimateMessageCost(len(records)*listedRecordBytes)); err != nil {
 		return nil, err
 	}
-	if err := limiter.Get().WaitForCPU(c.ctx, backupapi.LimiterKey, limiter.EstimateMessageCost(len(page.Repositories)*listedRecordBytes)); err != nil {
-		return nil, err
-	}
-	return page.Repositories.MarshalMsg(nil)
+	return records.MarshalMsg(nil)
 }
 
 func (c *backupCall) readExtent() ([]byte, error) {

@@ -18,6 +18,8 @@ type VersionMapping struct {
 type CopySource struct {
 	ID   RepoID `msg:"i"`
 	Name string `msg:"n"`
+	// IsEmpty is set if the fork depends only on the ancestor's version 0, and that has no objects.
+	IsEmpty bool `msg:"e,omitempty"`
 }
 
 // SelectBackedUpFields returns the part of the record that a backup keeps. The other fields describe

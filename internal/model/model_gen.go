@@ -953,13 +953,31 @@ func (z Conflict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopySource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "i"
-	o = append(o, 0x82, 0xa1, 0x69)
-	o = msgp.AppendBytes(o, (z.ID)[:])
-	// string "n"
-	o = append(o, 0xa1, 0x6e)
-	o = msgp.AppendString(o, z.Name)
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.IsEmpty == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "i"
+		o = append(o, 0xa1, 0x69)
+		o = msgp.AppendBytes(o, (z.ID)[:])
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o = msgp.AppendString(o, z.Name)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendBool(o, z.IsEmpty)
+		}
+	}
 	return
 }
 
@@ -993,6 +1011,12 @@ func (z *CopySource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Name")
 				return
 			}
+		case "e":
+			z.IsEmpty, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsEmpty")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1007,7 +1031,7 @@ func (z *CopySource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopySource) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.Name)
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.BoolSize
 	return
 }
 
@@ -4597,13 +4621,11 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa2, 0x43, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CopySources)))
 			for za0006 := range z.CopySources {
-				// map header, size 2
-				// string "i"
-				o = append(o, 0x82, 0xa1, 0x69)
-				o = msgp.AppendBytes(o, (z.CopySources[za0006].ID)[:])
-				// string "n"
-				o = append(o, 0xa1, 0x6e)
-				o = msgp.AppendString(o, z.CopySources[za0006].Name)
+				o, err = z.CopySources[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CopySources", za0006)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
@@ -4628,8 +4650,8 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
-			for za0009 := range z.ReadRepos {
-				o = msgp.AppendBytes(o, (z.ReadRepos[za0009])[:])
+			for za0008 := range z.ReadRepos {
+				o = msgp.AppendBytes(o, (z.ReadRepos[za0008])[:])
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
@@ -4943,39 +4965,10 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.CopySources = make([]CopySource, zb0007)
 			}
 			for za0006 := range z.CopySources {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.CopySources[za0006].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CopySources", za0006)
 					return
-				}
-				for zb0008 > 0 {
-					zb0008--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "CopySources", za0006)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "i":
-						bts, err = msgp.ReadExactBytes(bts, (z.CopySources[za0006].ID)[:])
-						if err != nil {
-							err = msgp.WrapError(err, "CopySources", za0006, "ID")
-							return
-						}
-					case "n":
-						z.CopySources[za0006].Name, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CopySources", za0006, "Name")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CopySources", za0006)
-							return
-						}
-					}
 				}
 			}
 		case "X":
@@ -5002,21 +4995,21 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "G":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ReadRepos")
 				return
 			}
-			if cap(z.ReadRepos) >= int(zb0009) {
-				z.ReadRepos = (z.ReadRepos)[:zb0009]
+			if cap(z.ReadRepos) >= int(zb0008) {
+				z.ReadRepos = (z.ReadRepos)[:zb0008]
 			} else {
-				z.ReadRepos = make([]RepoID, zb0009)
+				z.ReadRepos = make([]RepoID, zb0008)
 			}
-			for za0009 := range z.ReadRepos {
-				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0009])[:])
+			for za0008 := range z.ReadRepos {
+				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0008])[:])
 				if err != nil {
-					err = msgp.WrapError(err, "ReadRepos", za0009)
+					err = msgp.WrapError(err, "ReadRepos", za0008)
 					return
 				}
 			}
@@ -5034,13 +5027,13 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "SP":
 			{
-				var zb0010 uint8
-				zb0010, bts, err = msgp.ReadUint8Bytes(bts)
+				var zb0009 uint8
+				zb0009, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SelfProtections")
 					return
 				}
-				z.SelfProtections = Protections(zb0010)
+				z.SelfProtections = Protections(zb0009)
 			}
 		case "EC":
 			z.EventlessCount, bts, err = msgp.ReadUint64Bytes(bts)
@@ -5107,7 +5100,7 @@ func (z *Repository) Msgsize() (s int) {
 	}
 	s += 3 + msgp.ArrayHeaderSize
 	for za0006 := range z.CopySources {
-		s += 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.CopySources[za0006].Name)
+		s += z.CopySources[za0006].Msgsize()
 	}
 	s += 2
 	if z.LostLayer == nil {

@@ -32,7 +32,7 @@ var (
 	Step    = transport.NewMethod[StepCall, Empty](232)
 	Finish  = transport.NewMethod[FinishCall, Empty](233).WithTimeout(transport.WorkTimeout)
 	Release = transport.NewMethod[ReleaseCall, Empty](234).WithTimeout(transport.ShortTimeout)
-	// DescribeAncestor reads only ExportCall.Snapshot.Repo.
+	// DescribeAncestor reads only ExportCall.Snapshot.Repo and ExportCall.Fork.
 	DescribeAncestor = transport.NewMethod[ExportCall, Ancestor](229).WithTimeout(transport.ShortTimeout)
 )
 
@@ -65,6 +65,8 @@ type ListCall struct {
 type ExportCall struct {
 	Snapshot model.Snapshot
 	Name     string
+	// Fork selects the pin that Ancestor.IsEmpty describes.
+	Fork model.RepoID `msg:",omitzero"`
 	// KnownHashes lists the parts whose Data the caller has.
 	KnownHashes []Hash
 }
@@ -84,6 +86,8 @@ type ExportResponse struct {
 type Ancestor struct {
 	LiveName    string
 	PinnedRepos []model.RepoID
+	// IsEmpty is set if the live repository is no fork, and ExportCall.Fork pins only its version 0.
+	IsEmpty bool
 }
 
 // Part is a piece of a layer that its other versions are likely to have too.
@@ -170,8 +174,8 @@ type FinishCall struct {
 	// PinsVersionZero is set for a fork that inherits no layer of its parent, but may have objects that the parent
 	// has collected. Version 0 of the restored parent represents those in model.RepoState.Collected.
 	PinsVersionZero bool `msg:",omitempty"`
-	// CopySources has the ids in this cluster of model.Repository.CopySources. The import pins their versions 0 and their current ones.
-	CopySources []model.RepoID `msg:",omitempty"`
+	// CopySources is model.Repository.CopySources with the ids in this cluster. The import pins their versions 0 and, unless IsEmpty is set, their current ones.
+	CopySources []model.CopySource `msg:",omitempty"`
 }
 
 // ReleaseCall unpins the versions of the imports that a BeginCall with these fields has started.

@@ -12,9 +12,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Ancestor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "LiveName"
-	o = append(o, 0x82, 0xa8, 0x4c, 0x69, 0x76, 0x65, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x83, 0xa8, 0x4c, 0x69, 0x76, 0x65, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.LiveName)
 	// string "PinnedRepos"
 	o = append(o, 0xab, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x52, 0x65, 0x70, 0x6f, 0x73)
@@ -26,6 +26,9 @@ func (z *Ancestor) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "IsEmpty"
+	o = append(o, 0xa7, 0x49, 0x73, 0x45, 0x6d, 0x70, 0x74, 0x79)
+	o = msgp.AppendBool(o, z.IsEmpty)
 	return
 }
 
@@ -72,6 +75,12 @@ func (z *Ancestor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "IsEmpty":
+			z.IsEmpty, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsEmpty")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -90,6 +99,7 @@ func (z *Ancestor) Msgsize() (s int) {
 	for za0001 := range z.PinnedRepos {
 		s += z.PinnedRepos[za0001].Msgsize()
 	}
+	s += 8 + msgp.BoolSize
 	return
 }
 
@@ -399,22 +409,44 @@ func (z Empty) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Snapshot"
-	o = append(o, 0x83, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-	o, err = z.Snapshot.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Snapshot")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Fork.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "KnownHashes"
-	o = append(o, 0xab, 0x4b, 0x6e, 0x6f, 0x77, 0x6e, 0x48, 0x61, 0x73, 0x68, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.KnownHashes)))
-	for za0001 := range z.KnownHashes {
-		o = msgp.AppendBytes(o, (z.KnownHashes[za0001])[:])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Snapshot"
+		o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+		o, err = z.Snapshot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshot")
+			return
+		}
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Fork"
+			o = append(o, 0xa4, 0x46, 0x6f, 0x72, 0x6b)
+			o, err = z.Fork.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Fork")
+				return
+			}
+		}
+		// string "KnownHashes"
+		o = append(o, 0xab, 0x4b, 0x6e, 0x6f, 0x77, 0x6e, 0x48, 0x61, 0x73, 0x68, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.KnownHashes)))
+		for za0001 := range z.KnownHashes {
+			o = msgp.AppendBytes(o, (z.KnownHashes[za0001])[:])
+		}
 	}
 	return
 }
@@ -447,6 +479,12 @@ func (z *ExportCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Name, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Fork":
+			bts, err = z.Fork.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fork")
 				return
 			}
 		case "KnownHashes":
@@ -482,7 +520,7 @@ func (z *ExportCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportCall) Msgsize() (s int) {
-	s = 1 + 9 + z.Snapshot.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 12 + msgp.ArrayHeaderSize + (len(z.KnownHashes) * (32 * (msgp.ByteSize)))
+	s = 1 + 9 + z.Snapshot.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + z.Fork.Msgsize() + 12 + msgp.ArrayHeaderSize + (len(z.KnownHashes) * (32 * (msgp.ByteSize)))
 	return
 }
 
@@ -817,7 +855,7 @@ func (z *FinishCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.CopySources) >= int(zb0002) {
 				z.CopySources = (z.CopySources)[:zb0002]
 			} else {
-				z.CopySources = make([]model.RepoID, zb0002)
+				z.CopySources = make([]model.CopySource, zb0002)
 			}
 			for za0001 := range z.CopySources {
 				bts, err = z.CopySources[za0001].UnmarshalMsg(bts)

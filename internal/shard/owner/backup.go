@@ -71,6 +71,8 @@ func (l leader) exportAncestor(ctx context.Context, call *backupapi.ExportCall) 
 		case record == nil:
 		case record.Phase == model.Live:
 			ancestor.LiveName = record.Name
+			pinnedSeqs := c.ListSeqsOfPin(catalog.PinKey{Parent: record.State.ID, Fork: call.Fork})
+			ancestor.IsEmpty = record.ParentID.IsZero() && slices.Equal(pinnedSeqs, []uint64{0})
 		default:
 			ancestor.PinnedRepos = listPinnedRepos(record)
 		}
@@ -169,11 +171,13 @@ func (l leader) pinImportedLineage(ctx context.Context, call *backupapi.FinishCa
 		err = l.pinCurrentVersion(ctx, catalog.PinKey{Parent: fork.ParentID, Fork: id}, call.PinsVersionZero)
 	}
 	for _, source := range call.CopySources {
-		key := catalog.PinKey{Parent: source, Fork: id}
+		key := catalog.PinKey{Parent: source.ID, Fork: id}
 		if err == nil {
 			_, err = l.propose(&catalog.Command{RecordPins: []catalog.PinClaim{{Key: key}}})
 		}
-		if err == nil {
+		if err == nil && source.IsEmpty {
+			_, err = l.sendClaims(ctx, []catalog.PinClaim{{Key: key, IsDirect: true}})
+		} else if err == nil {
 			err = l.pinCurrentVersion(ctx, key, true)
 		}
 	}

@@ -272,7 +272,7 @@ func formatInheritedFailure(ancestorName string, cause error) string {
 // importRepository returns importOutcome.ParentID. source is nil if only forks need the repository.
 func (r *restoration) importRepository(ctx context.Context, call *backupapi.BeginCall, source *model.Repository) (id model.RepoID, err error) {
 	var published *model.Repository
-	var copySources []model.RepoID
+	var copySources []model.CopySource
 	if source != nil {
 		if published, err = r.translateRecord(ctx, *source, call.Name); err != nil {
 			return id, err
@@ -344,7 +344,7 @@ func (r *restoration) translateRecord(ctx context.Context, record model.Reposito
 
 // importLayers sends the shared versions and then, unless published is nil, the current one, and finishes the import.
 // published is the result of translateRecord for record.
-func (r *restoration) importLayers(ctx context.Context, id model.ImportID, shared []model.Snapshot, record, published *model.Repository, copySources []model.RepoID) (versions []model.VersionMapping, err error) {
+func (r *restoration) importLayers(ctx context.Context, id model.ImportID, shared []model.Snapshot, record, published *model.Repository, copySources []model.CopySource) (versions []model.VersionMapping, err error) {
 	importer := &layerImporter{restoration: r, id: id, current: model.Snapshot{Repo: id.Repo}}
 	for _, source := range shared {
 		if err := importer.importVersion(ctx, source, true); err != nil {

@@ -120,7 +120,7 @@ func (p *restorePlan) addRepository(source *model.Repository, name string, isFre
 		err = cmp.Or(err, p.layerlessParents.putValue(string(source.ParentID[:]), nil))
 	}
 	for _, ancestor := range source.CopySources {
-		if !hasLayerOf(source, ancestor.ID) {
+		if !ancestor.IsEmpty && !hasLayerOf(source, ancestor.ID) {
 			err = cmp.Or(err, p.layerlessParents.putValue(string(ancestor.ID[:]), nil))
 		}
 	}
