@@ -37,6 +37,13 @@ func (b *PackBuilder) AddObject(objectType object.Type, content []byte) object.I
 	return ComputeID(objectType, content)
 }
 
+// AddUncompressedObject is AddObject for less than 64 KiB of content. It is much faster under the race detector.
+func (b *PackBuilder) AddUncompressedObject(objectType object.Type, content []byte) object.ID {
+	b.count, b.lastOffset = b.count+1, len(b.entries)
+	b.entries = pack.AppendUncompressedEntry(b.entries, pack.EntryHeader{Kind: pack.Kind(objectType)}, content)
+	return ComputeID(objectType, content)
+}
+
 // AddRefDelta appends a delta on the object with the id base.
 func (b *PackBuilder) AddRefDelta(base object.ID, delta []byte) {
 	b.AddEntry(pack.EntryHeader{Kind: pack.RefDelta, BaseID: base}, delta)

@@ -28,7 +28,7 @@ func TestHost_Prepare_resumesAnInterruptedSearchForCopies(t *testing.T) {
 	var builder gittest.PackBuilder
 	tip, revertedTree := landed, addTreeOfFiles(&builder, "a", "b")
 	for range commitCount {
-		tip = builder.AddObject(object.TypeCommit, fmt.Appendf(nil, "tree %s\nparent %s\nauthor %s\ncommitter %[3]s\n\n%s\n",
+		tip = builder.AddUncompressedObject(object.TypeCommit, fmt.Appendf(nil, "tree %s\nparent %s\nauthor %s\ncommitter %[3]s\n\n%s\n",
 			revertedTree, tip, "Test <test@example.com> 1800000000 +0000", strings.Repeat("x", 1400)))
 	}
 	r.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: mainBranch, Old: landed, New: tip}))
