@@ -1,6 +1,8 @@
 package product
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,4 +50,27 @@ func TestComparePrefersTheBaseNameInATie(t *testing.T) {
 	require.Equal(t, "a/lines", w.RunGit("diff", "--name-only", "--diff-filter=R", base, "HEAD"))
 	files := decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/team/app/compare?head=main&base="+base, nil)).Files
 	require.Equal(t, "lines", files[1].RenamedFrom)
+}
+
+func TestCompareConsidersFourSourcesOfARename(t *testing.T) {
+	f := startFixture(t)
+	f.createWithLines("team/app")
+	w := f.cloneRepository("team/app")
+	var base string
+	for index := range 5 {
+		base = w.CommitFile(fmt.Sprint("old/", index), []byte(formatNumberedLines()+strings.Repeat("old\n", 1+index)))
+	}
+	w.RunGit("rm", "-r", "old")
+	for index := range 5 {
+		w.CommitFile(fmt.Sprint("new/file", index), []byte(formatNumberedLines()+fmt.Sprintln(index)))
+	}
+	w.RunGit("push")
+	var targets []string
+	for _, file := range decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/team/app/compare?head=main&base="+base, nil)).Files {
+		if file.RenamedFrom != "" {
+			targets = append(targets, file.Path)
+		}
+	}
+	require.Len(t, targets, 4)
+	require.Equal(t, strings.Fields(w.RunGit("diff", "--name-only", "--diff-filter=R", base, "HEAD")), targets)
 }

@@ -10,6 +10,8 @@ const (
 	RenamePercent = 50
 	// UniqueNamePercent is the similarity from which Git pairs the only two files with one base name, even if another is more similar.
 	UniqueNamePercent = 75
+	// MaxSourcesPerTarget is the number of most similar deleted files that Git considers for an added file.
+	MaxSourcesPerTarget = 4
 	// ScorePerPercent converts a similarity to the result of Signature.MeasureScore.
 	ScorePerPercent = 600
 	// Git cuts a file into chunks at each line feed and after maxChunkBytes, and hashes them modulo

@@ -9,9 +9,6 @@ import (
 	"gitfleet/internal/git/object"
 )
 
-// maxSourcesPerTarget is the number of similar sources that Git considers for an added file.
-const maxSourcesPerTarget = 4
-
 // renamePair is a possible rename. nameScore is 1 for equal base names, which breaks a tie of score.
 type renamePair struct {
 	source, target   *diff.Change
@@ -137,7 +134,7 @@ func (p *trialPairing) pairSimilarFiles() error {
 			if isSimilar {
 				pairs = append(pairs, pair)
 				slices.SortStableFunc(pairs[start:], comparePairs)
-				pairs = pairs[:min(len(pairs), start+maxSourcesPerTarget)]
+				pairs = pairs[:min(len(pairs), start+diff.MaxSourcesPerTarget)]
 			}
 		}
 	}

@@ -194,8 +194,10 @@ func (c *comparison) pairSimilarFiles(groups []*[2][]*renameCandidate, minPercen
 		}
 	}
 	slices.SortStableFunc(pairs, func(a, b scoredPair) int { return cmp.Or(b.score-a.score, b.nameScore-a.nameScore) })
+	sourceCounts := map[*renameCandidate]int{}
 	for _, pair := range pairs {
-		if !c.isRenamed(pair.source) && !c.isRenamed(pair.target) {
+		sourceCounts[pair.target]++
+		if sourceCounts[pair.target] <= diff.MaxSourcesPerTarget && !c.isRenamed(pair.source) && !c.isRenamed(pair.target) {
 			c.addRename(pair.source, pair.target, pair.score/diff.ScorePerPercent)
 		}
 	}
