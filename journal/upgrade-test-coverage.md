@@ -4,7 +4,9 @@ Each gate below was removed, one at a time, and a test then failed.
 
 | Test | Gates |
 | --- | --- |
-| `TestUpgrade_version4FormatsWaitForTheLastReleasedNode` | Keys `FB` and `SP`, row `X`, tables `y` and `z`, the negative rows of `events`, the landed commit, the record of a commit, collected gaps, keys `EC`, `TK` and `C`, command keys `tk`, `m`, `ps`, `sp` and `uw`, the gateway's check of `if_unwritten`, the revocations of a backup |
+| `TestUpgrade_version4FormatsWaitForTheLastReleasedNode` | Keys `FB` and `SP`, row `X`, tables `y` and `z`, the negative rows of `events`, the landed commit, the record of a commit, collected gaps, keys `EC`, `TK` and `C`, command keys `tk`, `m`, `ps`, `sp` and `uw`, the gateway's check of `if_unwritten`, the revocations of a backup, key `r` of a collection and so `RI`, key `c` of a commit, the restore time, the cluster hash of a namespace token, the search for the ancestors of key `CS`, the row of a landing |
+| `TestUpgrade_attemptResultsAreDroppedOnlyAfterTheRise` | The dropped results of row `a` |
+| `TestUpgrade_backupOfVersion4IsRestoredBeforeTheRise` | Keys `RI` and `SP` of a restored repository |
 | `TestUpgrade_forcedRecoveryWritesVersion4FormatsOnlyAfterTheRise` | Command `hl`, key `rq` |
 | `TestUpgrade_forkKeepsTheCommitThatItsPurgedParentNamedAgain` | Method 158 |
 | `TestUpgrade_ownerWritesVersion3FormatsOnlyAfterItsLastReleasedFollower` | Key `B` |
@@ -15,6 +17,9 @@ Each gate below was removed, one at a time, and a test then failed.
 
 The first test also finds tables `D` and `L` and key `SR` only after the rise. Table `L` and the id of an advertisement are stored only with key `ps`, and table `G`
 only after a row of `D` (`TestApply_writesTableGOnlyAfterAFeedDelivery`).
+
+`CopySources` needs no gate, because its commands exist at version 3. The test of a version 4 backup restores such a fork beside 5c1499f. It did not fail without the gate of a restored repository's gaps, which only `version3_test.go` covers.
+Key `F` of a backup's checkpoint has no gate and no upgrade test: only `backup create --full` reads it, to choose what it resumes.
 
 Methods 43 and 163 have no gate of their own. Their tests failed when the handler of 43 did nothing, and when an error of 163 was fatal.
 
