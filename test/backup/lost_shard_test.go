@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/client"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/storage/backup"
 	"gitfleet/internal/storage/objectstore"
 	"gitfleet/test/testcluster"
@@ -65,4 +68,35 @@ func TestRestore_namesTheForksThatInheritFromARecreatedShard(t *testing.T) {
 	require.NoError(t, f.admin.PurgeRepository(t.Context(), forkName))
 	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{}).Failures)
 	f.requireIntact(forkName, expectedRefs)
+}
+
+func TestRestore_namesTheRestrictedForkThatHasLostAFlattenedLayer(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository(getLevelName("team", 0))
+	for depth := range lastDepth {
+		commit := f.pushFile(tree, getLevelName("team", depth), inlineBytes)
+		f.forkRepository(getLevelName("team", depth), api.ForkRequest{Name: getLevelName("team", depth+1), Commit: commit})
+	}
+	f.createBackup(f.admin)
+	options := backup.RestoreOptions{Selection: getLevelName("team", lastDepth-1)}
+	require.EqualValues(t, 1, f.restoreBackup(f.admin, options).PresentCount)
+
+	message, err := (&backupapi.ExportCall{Name: options.Selection, Snapshot: model.Snapshot{Repo: model.NewRepoID(1)}}).MarshalMsg(nil)
+	require.NoError(t, err)
+	response, err := f.admin.CallBackupOperation(t.Context(), backupapi.ExportOperation, message, nil)
+	require.NoError(t, err)
+	var exported backupapi.ExportResponse
+	_, err = exported.UnmarshalMsg(response)
+	require.NoError(t, err)
+	flattened := exported.Repository.State.Lineage.Flattened
+	require.NotEmpty(t, flattened)
+	report := f.restoreBackup(interceptedCluster{f.admin, func(operation string, message []byte, forward func() error) error {
+		var call backupapi.ExportCall
+		if _, err := call.UnmarshalMsg(message); err == nil && operation == backupapi.ExportOperation && call.Snapshot == flattened[0] {
+			return &client.Error{StatusCode: http.StatusNotFound, Code: client.CodeNotFound, Message: "the version no longer exists"}
+		}
+		return forward()
+	}}, options)
+	require.Len(t, report.Failures, 1)
 }

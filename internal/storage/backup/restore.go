@@ -167,7 +167,7 @@ func (r *restoration) recordTakenName(ctx context.Context, source, holder *model
 	failure := "a repository with this name already exists: delete it, or restore under another name with --as"
 	if snapshot := source.State.GetSnapshot(); holder.State.GetSnapshot() == snapshot || holder.Origin != nil && holder.Origin.Source == snapshot {
 		failure = r.checkOwnPacks(ctx, holder)
-		for _, ancestor := range holder.State.Lineage.Ancestors {
+		for _, ancestor := range holder.State.Lineage.ListSnapshots() {
 			if message, err := r.getExportError(ctx, ancestor); err != nil {
 				return err
 			} else if message != "" && r.mayInherit(ctx, holder, ancestor) {
@@ -206,7 +206,7 @@ func (r *restoration) exportCurrentVersion(ctx context.Context, holder *model.Re
 // mayInherit reads the record of fork again, because a fork releases an ancestor after copying it.
 func (r *restoration) mayInherit(ctx context.Context, fork *model.Repository, ancestor model.Snapshot) bool {
 	current, err := r.exportCurrentVersion(ctx, fork)
-	return err != nil || slices.Contains(current.Repository.State.Lineage.Ancestors, ancestor)
+	return err != nil || slices.Contains(current.Repository.State.Lineage.ListSnapshots(), ancestor)
 }
 
 // getExportError returns why the cluster cannot read version, or "". It asks once for each version.
