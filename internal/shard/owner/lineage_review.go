@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -242,7 +243,8 @@ func (l leader) pinLayers(claims []catalog.PinClaim) (isPinned bool, err error) 
 			return false, err
 		}
 	}
-	if _, err := l.sendClaims(l.ctx, claims); err != nil {
+	_, sendError := l.sendClaims(l.ctx, claims)
+	if err := cmp.Or(l.unpinIfReleased(claims), sendError); err != nil {
 		return false, err
 	}
 	for _, claim := range claims {
@@ -253,4 +255,19 @@ func (l leader) pinLayers(claims []catalog.PinClaim) (isPinned bool, err error) 
 		}
 	}
 	return true, nil
+}
+
+// unpinIfReleased removes the pins of claims, which have one fork, if that is released: its finalization may have preceded them.
+// A later finalization finds them in model.Repository.PinnedAncestors.
+func (l leader) unpinIfReleased(claims []catalog.PinClaim) error {
+	if len(claims) == 0 {
+		return nil
+	}
+	fork, err := l.checkFork(l.ctx, &checkForkCall{Fork: claims[0].Key.Fork})
+	for _, claim := range claims {
+		if err == nil && fork.Released {
+			_, err = router.Call(l.ctx, l.service.router, unpinMethod, &pinCall{Key: claim.Key})
+		}
+	}
+	return err
 }
