@@ -3,8 +3,10 @@ package logqueue
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +17,8 @@ const (
 	// writeTimeout bounds the wait of a Write for the output.
 	writeTimeout   = 100 * time.Millisecond
 	maxQueuedBytes = 8 << 20
+	// retryInterval separates the writes to a full file system.
+	retryInterval = 250 * time.Millisecond
 )
 
 var droppedLines = promauto.NewCounter(prometheus.CounterOpts{
@@ -39,7 +43,7 @@ type queuedLine struct {
 	written chan struct{}
 }
 
-// NewWriter returns a Writer that ignores the errors of output.
+// NewWriter returns a Writer for which output is blocked while its file system is full. It ignores other errors.
 func NewWriter(output io.Writer) *Writer { return &Writer{output: output} }
 
 // Write never fails. It drops line if maxQueuedBytes are waiting.
@@ -81,7 +85,18 @@ func (w *Writer) waitForOutput(written chan struct{}) {
 
 func (w *Writer) drainQueue(line queuedLine) {
 	for hasLine := true; hasLine; line, hasLine = w.finishLine() {
-		_, _ = w.output.Write(line.data) // Nothing could report the error.
+		w.writeLine(line.data)
+	}
+}
+
+func (w *Writer) writeLine(data []byte) {
+	for {
+		count, err := w.output.Write(data)
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return // Another error may be permanent, and nothing could report it.
+		}
+		data = data[count:]
+		time.Sleep(retryInterval)
 	}
 }
 

@@ -3,6 +3,8 @@ package logqueue
 import (
 	"bytes"
 	"io"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,5 +44,35 @@ func TestWriter_queuesBoundedPrefixWhileOutputIsBlocked(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(lines[:maxQueuedBytes], received))
 		require.False(t, writer.IsBacklogged())
+	})
+}
+
+// limitedOutput fails with syscall.ENOSPC once content has capacity bytes.
+type limitedOutput struct {
+	content  []byte
+	capacity atomic.Int64
+}
+
+func (o *limitedOutput) Write(data []byte) (int, error) {
+	count := min(len(data), int(o.capacity.Load())-len(o.content))
+	if o.content = append(o.content, data[:count]...); count < len(data) {
+		return count, syscall.ENOSPC
+	}
+	return count, nil
+}
+
+func TestWriter_keepsLinesUntilAFullFileSystemHasSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output limitedOutput
+		output.capacity.Store(3)
+		writer := NewWriter(&output)
+		_, _ = writer.Write([]byte("first\n"))
+		_, _ = writer.Write([]byte("second\n"))
+		time.Sleep(time.Minute)
+		require.False(t, writer.IsEmpty())
+
+		output.capacity.Store(100)
+		writer.Flush()
+		require.Equal(t, "first\nsecond\n", string(output.content))
 	})
 }
