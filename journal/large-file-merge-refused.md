@@ -6,4 +6,5 @@
 - **Fix:** The trial reads the first 8,000 bytes to recognize a binary. It maps a text from a temporary file, replaces each run of lines that all three versions share by one hash, and merges the rest line by line. The result equalled that of the whole texts in 10,000 generated merges.
 - **Cost:** The trial reads all three versions. On three nodes with `--cgroup=on`, such a landing took 0.6 s with a text of 6 MB, and 17 s with one of 110 MB, upload included. No worker was killed.
 - **Open:** The change still counts as restored above 128 MiB, or if the changed regions exceed 150,000 lines or the steps of a comparison, as 35,000 evenly spaced edits do. An exact answer needs memory for every line, and an undone revert is worse than a refusal.
+- **Regressions:** The first form of this fix [let two kinds of revert be undone](large-file-trial-undoes-revert.md).
 - **Tests:** `TestLandingTrialMerge/binary` and `/sibling`, `TestCondenseTexts_preservesTheResultOfATrialMerge`, and `TestMergeBlobs_findsAnUndoneHunkInALargeText`, which has the expected failure.

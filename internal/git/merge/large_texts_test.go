@@ -95,3 +95,34 @@ func TestCondenseTexts_preservesTheResultOfATrialMerge(t *testing.T) {
 	}
 	require.InDelta(t, textCount/2, changedCount, float64(textCount)/5)
 }
+
+func TestMergeBlobs_findsAnUndoneHunkInAMovedBlockOfALargeText(t *testing.T) {
+	t.Parallel()
+	const start, middle, end, editedIndex = 67094, 67129, 67163, 67108
+	var lines [][]byte
+	for index := range 200_000 {
+		lines = append(lines, fmt.Appendf(nil, "%d,customer-%d,active\n", index, index*7919%100003))
+	}
+	ourLines := slices.Concat(lines[:start], lines[middle:end], lines[start:middle], lines[end:], [][]byte{[]byte("new row\n")})
+	theirLines := slices.Replace(slices.Clone(lines), editedIndex, editedIndex+1, []byte("LANDED\n"))
+	require.True(t, takesTheirHunk(t, [3][]byte{bytes.Join(lines, nil), bytes.Join(ourLines, nil), bytes.Join(theirLines, nil)}))
+}
+
+func TestPairSimilarFiles_doesNotGuessTheSourceOfALargeFile(t *testing.T) {
+	t.Parallel()
+	m := &treeMerge{Workspace: NewWorkspace(t.Context(), gittest.NewStore(t, object.SHA1, 1<<20))}
+	addBlob := func(line string, extraCount int) diff.Node {
+		content := bytes.Repeat([]byte(line), diff.MaxTextBytes+1+extraCount)
+		id := gittest.ComputeID(object.TypeBlob, content)
+		m.created[id] = content
+		return diff.Node{Mode: object.ModeFile, ID: id}
+	}
+	p := trialPairing{
+		treeMerge:  m,
+		deleted:    []diff.Change{{Path: "dev", Old: addBlob("d", 0)}, {Path: "train", Old: addBlob("t", 0)}},
+		added:      []diff.Change{{Path: "training", New: addBlob("t", 1)}, {Path: "validation", New: addBlob("d", 1)}},
+		isRelevant: map[string]bool{"dev": true, "train": true}, isPaired: map[string]bool{}, sources: map[string]string{},
+	}
+	m.prefersOurs = true
+	require.True(t, isRefusal(p.pairSimilarFiles()), "the sources are %v", p.sources)
+}

@@ -134,6 +134,9 @@ func (p *trialPairing) pairSimilarFiles() error {
 			if isSimilar {
 				pairs = append(pairs, pair)
 				slices.SortStableFunc(pairs[start:], comparePairs)
+				if len(pairs) > start+1 && pairs[len(pairs)-1].score == 0 { // The score of a large file is unknown.
+					return newRefusal("the large file %q has several possible sources of a rename", target.Path)
+				}
 				pairs = pairs[:min(len(pairs), start+diff.MaxSourcesPerTarget)]
 			}
 		}
