@@ -17,9 +17,7 @@ import (
 
 // startFirewall forwards one connection to address. After dropPackets, neither it nor a new one receives a packet.
 func startFirewall(t *testing.T, address string) (firewallAddress string, dropPackets func()) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
+	listener := sockettest.ListenTCP(t)
 	acceptedConns := make(chan *net.TCPConn, 1)
 	go func() {
 		accepted, err := listener.AcceptTCP()

@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/support/status"
@@ -67,9 +68,13 @@ func TestIsComplete_isFalseOnceExtentIsFoundDamaged(t *testing.T) {
 	extents, err := filestore.Open(filepath.Join(directory, "blobs"), cluster.StartNetwork(t, 1), cluster)
 	require.NoError(t, err)
 	defer extents.Close()
-	extent, damagedPath := model.Extent{ID: model.Stage{Shard: 1, Index: 1}.NewExtentID(0)}, filepath.Join(directory, "damaged")
-	require.NoError(t, os.WriteFile(damagedPath, []byte("no trailer"), 0o600))
-	require.NoError(t, extents.Install(extent.ID, damagedPath))
+	extent := model.Extent{ID: model.Stage{Shard: 1, Index: 1}.NewExtentID(0)}
+	file, err := chunkfile.NewWriter(extents.GetTemporaryDirectory(), 0)
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, file.Finish())
+	require.NoError(t, extents.Install(extent.ID, file.Path()))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "blobs", "1", extent.ID.String()), []byte("no trailer"), 0o600))
 
 	r := newTestReplica(t, Config{Extents: extents, Disk: diskspace.NewMonitor(directory)}, catalog.MemoryStore{})
 	effect := catalog.Effect{Change: model.Change{AddedExtents: []model.Extent{extent}}}

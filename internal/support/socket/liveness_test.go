@@ -14,9 +14,7 @@ import (
 
 // startTransfer runs transfer on a watched connection. The channel receives its result.
 func startTransfer(t *testing.T, isDropped bool, transfer func(*Conn, []byte) (int, error)) (peer net.Conn, result chan error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
+	listener := sockettest.ListenTCP(t)
 	dialed, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	require.NoError(t, dialed.SetDeadline(time.Now().Add(time.Minute)))

@@ -2,12 +2,25 @@
 package sockettest
 
 import (
+	"net"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
+
+// ListenTCP listens on a loopback port until the test ends. It disables Multipath TCP, which is the default
+// of Go's listeners and does not support DropPackets.
+func ListenTCP(t testing.TB) *net.TCPListener {
+	t.Helper()
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener.(*net.TCPListener)
+}
 
 // DropPackets makes the kernel discard every packet for a connection or listener, as a firewall does.
 func DropPackets(t testing.TB, conn syscall.Conn) {
