@@ -8,6 +8,7 @@ import (
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/status"
 )
 
@@ -80,10 +81,11 @@ func (s *Service) SetExtentStoreFailing(isFailing bool) {
 	}
 }
 
-// getLeaderFreeBytes returns the space that this node has for large pushes.
+// getLeaderFreeBytes returns the space by which this node competes for leaderships. A failing extent store
+// refuses only large pushes, so such a node still takes over from every disk that refuses all writes.
 func (s *Service) getLeaderFreeBytes() int64 {
 	if s.isExtentStoreFailing.Load() {
-		return 0
+		return min(s.Shards.GetFreeBytes(), diskspace.MinForWrites+freeBytesHysteresis)
 	}
 	return s.Shards.GetFreeBytes()
 }

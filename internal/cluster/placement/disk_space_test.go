@@ -9,6 +9,7 @@ import (
 
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
+	"gitfleet/internal/storage/diskspace"
 )
 
 func setFreeBytes(s *Service, freeBytes int64) {
@@ -38,6 +39,25 @@ func TestService_movesLeadershipOffFullDiskAndBack(t *testing.T) {
 
 	setFreeBytes(preferred, minLeaderFreeBytes+freeBytesHysteresis)
 	waitUntilLeader(t, preferred)
+}
+
+func TestService_prefersAFailingExtentStoreToADiskThatRefusesWrites(t *testing.T) {
+	t.Parallel()
+	services := startSystemShard(t)
+	preference := services[0].getMap().Shards[model.SystemShard].Replicas
+	slices.SortFunc(services, func(a, b *Service) int { return slices.Index(preference, a.self) - slices.Index(preference, b.self) })
+	preferred, failing, last := services[0], services[1], services[2]
+	waitUntilLeader(t, preferred)
+
+	failing.SetExtentStoreFailing(true)
+	setFreeBytes(last, diskspace.MinForWrites-1)
+	setFreeBytes(preferred, diskspace.MinForWrites-1)
+	waitUntilLeader(t, failing)
+	requiredBytes := failing.getRequiredFreeBytes(&failing.getMap().Shards[model.SystemShard])
+	require.Error(t, failing.transferLeadership(t.Context(), model.SystemShard, failing.Host.GetGroup(model.SystemShard), preferred.self, requiredBytes))
+
+	setFreeBytes(last, minLeaderFreeBytes)
+	waitUntilLeader(t, last)
 }
 
 func TestSpaceClassifier_limitsADiskLongerEachTimeItFills(t *testing.T) {
