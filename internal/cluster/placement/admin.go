@@ -49,7 +49,10 @@ func retryTransientErrors(ctx context.Context, operation func(context.Context) e
 	}
 }
 
-func (s *Service) handleDrainNode(_ context.Context, request *nodeRequest) (*empty, error) {
+func (s *Service) handleDrainNode(ctx context.Context, request *nodeRequest) (*empty, error) {
+	if err := s.confirmPlacementLeadership(ctx); err != nil {
+		return nil, err
+	}
 	return s.updateNode(request.Name, func(current *plan.Map, node *plan.Node) error {
 		remainingCount := 0
 		for _, other := range current.Nodes {

@@ -99,7 +99,10 @@ func findRequest(m *plan.Map, request *plan.Request) *plan.Request {
 	return new(plan.Request)
 }
 
-func (s *Service) handleFindRequest(_ context.Context, request *plan.Request) (stored *plan.Request, err error) {
+func (s *Service) handleFindRequest(ctx context.Context, request *plan.Request) (stored *plan.Request, err error) {
+	if err := s.confirmPlacementLeadership(ctx); err != nil {
+		return nil, err
+	}
 	err = s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
 		stored = findRequest(current, request)
 		return nil, nil

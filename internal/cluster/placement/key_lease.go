@@ -14,7 +14,7 @@ import (
 )
 
 // A rotation does not await a dead node, so a node that was paused or cut off may hold keys that have expired.
-// It therefore trusts them only under a lease. An exchange of maps with the placement leader, with a node that has
+// It therefore trusts them only under a lease. An exchange of maps with a confirmed placement leader, with a node that has
 // a lease, or with a majority of the members begins the lease. Heartbeats of replica peers
 // extend it but never begin it, because they carry no retirements.
 

@@ -1,12 +1,15 @@
 package placement
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
 )
 
 // startWithoutSystemShard returns the nodes without a replica of the system shard. The others have stopped, and no node has a lease.
@@ -47,4 +50,50 @@ func TestService_ConfirmKeys_succeedsInAMajorityWithoutTheSystemShard(t *testing
 		_, err := returning.ConfirmKeys(t.Context())
 		return err == nil
 	}, time.Minute, time.Millisecond)
+}
+
+// The leader has lost its quorum, and has not noticed that yet. Its map may lack a retirement, a node or a request.
+func TestService_answersNothingFromTheMapOfAnUnconfirmedTerm(t *testing.T) {
+	t.Parallel()
+	unknownNode := &nodeRequest{Name: "unknown"}
+	for name, callHandler := range map[string]func(context.Context, *Service) error{
+		"report": func(ctx context.Context, s *Service) error { return s.sendReport(ctx) },
+		"find_request": func(ctx context.Context, s *Service) error {
+			_, err := s.handleFindRequest(ctx, &plan.Request{Key: [16]byte{1}})
+			return err
+		},
+		"drain": func(ctx context.Context, s *Service) error {
+			_, err := s.handleDrainNode(ctx, unknownNode)
+			return err
+		},
+		"remove": func(ctx context.Context, s *Service) error {
+			_, err := s.handleRemoveNode(ctx, unknownNode)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			services := startSystemShard(t)
+			var leader *Service
+			for _, s := range services {
+				require.NoError(t, s.Close()) // No report renews the lease afterwards.
+			}
+			require.Eventually(t, func() bool {
+				for _, leader = range services {
+					if isServingLeader(leader.Host.GetGroup(model.SystemShard)) {
+						return true
+					}
+				}
+				return false
+			}, time.Minute, time.Millisecond)
+			for _, s := range services {
+				if s != leader {
+					s.Network.Close()
+				}
+			}
+			leader.keyLease.expiry.Store(nil)
+			require.Contains(t, []status.Code{status.NotLeader, status.Unavailable, status.OutcomeUnknown}, status.GetCode(callHandler(t.Context(), leader)))
+			require.False(t, leader.keyLease.isValid(time.Now()))
+		})
+	}
 }

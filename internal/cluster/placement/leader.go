@@ -78,6 +78,12 @@ func (s *Service) handleReport(ctx context.Context, received *report) (*reportRe
 		len(previous.Unreachable) != len(received.Unreachable) || len(received.CompletedMoves)+len(received.EpochCommits) > 0 || previous.Space != received.Space {
 		s.leaderSignal.Notify()
 	}
+	// The response begins a keyLease. A node without one may have been paused, and replaced as leader.
+	if !s.keyLease.isValid(time.Now()) {
+		if err := s.confirmPlacementLeadership(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return &reportResponse{Update: s.getMap().GetChanges(received.CallerInfo.MapVersion)}, nil
 }
 

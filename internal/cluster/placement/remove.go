@@ -144,7 +144,7 @@ func listExemptedShards(m *plan.Map, request *nodeRequest) (shards []model.Shard
 }
 
 func (s *Service) handleRemoveNode(ctx context.Context, request *nodeRequest) (*empty, error) {
-	if _, _, err := s.getLedGroup(model.SystemShard); err != nil {
+	if err := s.confirmPlacementLeadership(ctx); err != nil {
 		return nil, err
 	}
 	isAnswering := s.isAnswering(ctx, model.NewNodeID(request.Name))

@@ -193,6 +193,18 @@ func (s *Service) getLedGroup(shard model.ShardID) (group *multiraft.Group, term
 	return group, term, err
 }
 
+// confirmPlacementLeadership succeeds if this node leads the system shard, and its map has every update that was committed before the call.
+func (s *Service) confirmPlacementLeadership(ctx context.Context) error {
+	group, _, err := s.getLedGroup(model.SystemShard)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err = group.ConfirmLeadership(ctx)
+	return err
+}
+
 // callLeader calls an idempotent method on each replica of shard at most once, following
 // leader hints, until one answers as leader.
 func callLeader[Q, R any](ctx context.Context, s *Service, shard model.ShardID, method transport.Method[Q, R], request *Q) (*R, error) {
