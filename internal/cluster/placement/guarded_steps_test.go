@@ -153,3 +153,16 @@ func TestService_ListRequiredCopies_omitsTheFailedVoterThatAPromotionReplaces(t 
 	require.Len(t, listCopies(plan.Promote, nodeIDs{1, 2, 3}, nodeIDs{1, 4, 5}, 2, 3), 3, "a majority must be copies")
 	require.Equal(t, nodeIDs{1, 2, 3}, listCopies(plan.RemoveReplica, nodeIDs{1, 2, 3, 4}, nodeIDs{1, 2, 5}, 3))
 }
+
+// A draining node whose extent store fails is live, but never becomes a copy.
+func TestService_ListRequiredCopies_omitsADrainingVoterUnlessAnotherHasFailed(t *testing.T) {
+	s, _, _ := startSingleVoter(t, nil)
+	nodes := []plan.Node{{ID: 1, Liveness: plan.Live, Draining: true}, {ID: 2, Liveness: plan.Live}, {ID: 3, Liveness: plan.Dead}}
+	s.Directory.view.Store(&mapView{Map: &plan.Map{Nodes: nodes}})
+	listCopies := func(target ...model.NodeID) nodeIDs {
+		return s.listRequiredCopies(target, plan.Group{Voters: nodeIDs{1, 2, 3}}, plan.Step{Action: plan.Promote, Node: 4})
+	}
+	require.Equal(t, nodeIDs{2, 3, 4}, listCopies(2, 3, 4))
+	require.Equal(t, nodeIDs{1, 2, 4}, listCopies(2, 4, 5))
+	require.Equal(t, nodeIDs{1, 2, 3, 4}, listCopies(1, 3, 4), "node 2 is healthy")
+}

@@ -225,12 +225,19 @@ func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multir
 
 // listRequiredCopies returns the voters after step that must be copies. A promotion beyond len(target) voters omits one
 // failed voter outside target: while the leader still hears it, it is not demoted, but it may never become a copy.
+// Otherwise it omits a draining voter, because the map does not show a failing extent store.
 func (s *Service) listRequiredCopies(target []model.NodeID, state plan.Group, step plan.Step) []model.NodeID {
 	voters, view := state.GetVotersAfter(step), s.getMap()
 	index := slices.IndexFunc(voters, func(voter model.NodeID) bool {
 		node := view.GetNode(voter)
 		return node != nil && node.Liveness != plan.Live && !slices.Contains(target, voter)
 	})
+	if index < 0 {
+		index = slices.IndexFunc(voters, func(voter model.NodeID) bool {
+			node := view.GetNode(voter)
+			return node != nil && node.Draining && !slices.Contains(target, voter)
+		})
+	}
 	if step.Action != plan.Promote || len(voters) <= len(target) || index < 0 {
 		return voters
 	}
