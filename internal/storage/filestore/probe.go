@@ -13,15 +13,19 @@ import (
 func (s *Store) CheckDirectories() error {
 	shards, _ := s.listShards() // Install needs no listing.
 	paths := []string{s.directory, s.GetTemporaryDirectory()}
+	// A regular file can have the name of a shard that this node does not hold.
+	mayBeFile := map[string]bool{}
 	for _, shard := range shards {
-		paths = append(paths, s.getShardDirectory(shard))
+		_, wasWritten := s.durableShards.Load(shard)
+		path := s.getShardDirectory(shard)
+		paths, mayBeFile[path] = append(paths, path), !wasWritten
 	}
 	for _, path := range paths {
-		if err := unix.Access(path, unix.W_OK|unix.X_OK); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, unix.EROFS) {
+		if err := unix.Access(path, unix.W_OK|unix.X_OK); err == nil || errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if info, err := os.Stat(path); err == nil && !info.IsDir() && path != s.directory {
-			continue // A regular file can have the name of a shard that this node does not hold.
+		if info, err := os.Stat(path); err == nil && !info.IsDir() && mayBeFile[path] {
+			continue
 		}
 		// Access ignores the capabilities of a user other than root, so only a failed creation counts.
 		file, err := os.CreateTemp(path, "probe")
