@@ -158,7 +158,7 @@ func (s *Server) authenticateCall(c *call) (err error) {
 	if token == "" || isBasic && c.request.Method != http.MethodGet {
 		return status.Errorf(status.Unauthenticated, "the header 'Authorization: Bearer TOKEN' is required")
 	}
-	c.claims, err = s.authority.AuthenticateRequest(token, time.Now())
+	c.claims, err = s.authority.AuthenticateToken(c.ctx, token)
 	c.tokenID, c.isAuthenticated = c.claims.ID, err == nil
 	return err
 }

@@ -251,7 +251,14 @@ func TestSecretRotation_pausedNodeAppliesNoRequestOfExpiredToken(t *testing.T) {
 	leaked := paused.WithToken(leakedToken)
 	var requests sync.WaitGroup
 	requests.Go(func() { assert.Error(t, leaked.TryCall(http.MethodDelete, "/v1/repos/team/base", nil, nil)) })
+	var refusals sync.WaitGroup
+	for _, path := range []string{"/v1/repos/team/base", "/team/base.git/info/refs?service=git-upload-pack"} {
+		refusals.Go(func() {
+			assert.Equal(t, http.StatusServiceUnavailable, paused.WithToken(f.AdminToken).Send(http.MethodGet, path, nil).StatusCode, path)
+		})
+	}
 	assert.ErrorContains(t, leaked.TryCall(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "team", Access: api.AccessWrite}, nil), "status 503")
+	refusals.Wait()
 	f.Nodes[0].Resume()
 	f.Nodes[1].Resume()
 	requests.Wait()

@@ -10,6 +10,27 @@ import (
 
 var errKeyExpired = status.Errorf(status.Unauthenticated, "a rotation of the secret expired the key of the token during the request")
 
+// maxUnverifiedCount bounds the requests with an unknown key that wait for ConfirmKeys.
+const maxUnverifiedCount = 32
+
+// AuthenticateToken is AuthenticateRequest, except that it refuses an unknown key only after ConfirmKeys,
+// because a rotation that the node has missed may have introduced that key.
+func (a *Authority) AuthenticateToken(ctx context.Context, token string) (Claims, error) {
+	claims, err := a.AuthenticateRequest(token, time.Now())
+	if !errors.Is(err, ErrInvalidToken) || a.ConfirmKeys == nil || !hasTokenPrefix(token) {
+		return claims, err
+	}
+	defer a.unverifiedCount.Add(-1)
+	if a.unverifiedCount.Add(1) > maxUnverifiedCount {
+		return Claims{}, errOutdatedKeys
+	}
+	// ConfirmKeys has a timeout. An unauthenticated client must not cancel a poll of the peers that other requests await.
+	if _, err := a.ConfirmKeys(context.WithoutCancel(ctx)); err != nil {
+		return Claims{}, err
+	}
+	return a.AuthenticateRequest(token, time.Now())
+}
+
 // ConfirmTokenKey fails if the key of the token in the Authorization header of an authenticated request has expired
 // since, or may have. It follows the end of the body, which the client can delay. It ignores the token's own expiry.
 func (a *Authority) ConfirmTokenKey(ctx context.Context, authorization string) error {

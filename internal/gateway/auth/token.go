@@ -65,6 +65,8 @@ type Authority struct {
 	// GetClusterID, if it is set, returns the empty string until the node has joined a cluster.
 	GetClusterID func() string
 	keys         atomic.Pointer[keySet]
+	// unverifiedCount is the number of requests that AuthenticateToken has in ConfirmKeys.
+	unverifiedCount atomic.Int32
 }
 
 type keySet struct {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"strings"
 	"sync"
-	"time"
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/admission"
@@ -131,7 +130,7 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 
 func (s *Service) authorizeRequest(ctx context.Context, request *Request) (shardapi.Target, error) {
 	token, _ := auth.ParseAuthorization(request.Authorization)
-	claims, err := s.Authority.AuthenticateRequest(token, time.Now())
+	claims, err := s.Authority.AuthenticateToken(ctx, token)
 	if err == nil {
 		err = s.Authority.ConfirmToken(ctx, token)
 	}
