@@ -19,6 +19,8 @@ var OpenAPI string
 const (
 	IdempotencyKeyHeader = "Idempotency-Key"
 	RequestIDHeader      = "X-Request-Id"
+	// RepositoryIDHeader makes a request fail with 404 unless the repository in its path has that id.
+	RepositoryIDHeader = "X-Gitfleet-Repository-Id"
 )
 
 const maxNamePartLength = 100

@@ -48,6 +48,8 @@ type Client struct {
 	urlIndex *atomic.Uint32
 	// idleTimeout bounds one blocked read or write of a body.
 	idleTimeout time.Duration
+	// repositoryID is the value of api.RepositoryIDHeader, or empty.
+	repositoryID string
 }
 
 // New returns a client. It makes no request.
@@ -82,6 +84,13 @@ func New(config Config) (*Client, error) {
 func (c *Client) WithToken(token string) *Client {
 	copied := *c
 	copied.config.Token = strings.TrimSpace(token)
+	return &copied
+}
+
+// WithRepositoryID returns a client that shares the connections of c, and for which a repository with another id is not found.
+func (c *Client) WithRepositoryID(id string) *Client {
+	copied := *c
+	copied.repositoryID = id
 	return &copied
 }
 
@@ -142,6 +151,9 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, r *request) (*htt
 	}
 	httpRequest.URL.RawQuery = r.query.Encode()
 	httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
+	if c.repositoryID != "" {
+		httpRequest.Header.Set(api.RepositoryIDHeader, c.repositoryID)
+	}
 	if r.body != nil {
 		httpRequest.Header.Set("Content-Type", cmp.Or(r.bodyType, jsonType))
 	}

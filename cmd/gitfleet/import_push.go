@@ -33,7 +33,7 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 	if len(source.refs) == 0 && !options.prunes {
 		return nil
 	}
-	relay := pushRelay{session: s, token: token, haves: source.haves, sentUpdates: new([]model.RefUpdate), isRefresh: options.existing != nil, transport: http.DefaultTransport.(*http.Transport).Clone()}
+	relay := pushRelay{session: s, token: token, repositoryID: options.repositoryID, haves: source.haves, sentUpdates: new([]model.RefUpdate), isRefresh: options.existing != nil, transport: http.DefaultTransport.(*http.Transport).Clone()}
 	relay.transport.ResponseHeaderTimeout = httpidle.DefaultTimeout
 	defer relay.transport.CloseIdleConnections()
 	// Git only displays what follows the descriptor.
@@ -79,6 +79,7 @@ func describeRejection(report string, err error) error {
 type pushRelay struct {
 	*session
 	remote, token string
+	repositoryID  string
 	transport     *http.Transport
 	haves         []string
 	// sentUpdates has the commands of the last attempt that may have been applied.
@@ -214,6 +215,7 @@ func (r pushRelay) sendRequest(method, path string, body io.Reader) (io.ReadClos
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
+	request.Header.Set(api.RepositoryIDHeader, r.repositoryID)
 	request.Header.Set("Content-Type", "application/x-git-receive-pack-request")
 	response, err := httpidle.SendRequest(r.transport.RoundTrip, request, httpidle.DefaultTimeout) // A transport follows no redirect.
 	if err != nil {

@@ -26,6 +26,8 @@ type importOptions struct {
 	inheritsDefaultBranch bool
 	// existing is the repository to refresh, or nil.
 	existing *api.Repository
+	// repositoryID binds each request to the existing or created repository, because another one can take the name.
+	repositoryID string
 }
 
 func newRepoImportCommand() *cobra.Command {
@@ -42,12 +44,19 @@ func newRepoImportCommand() *cobra.Command {
 		if err == nil && options.existing.ReadOnly {
 			return fmt.Errorf("repository %[1]s already exists and is read-only: to refresh it, first run `gitfleet repo update %[1]s --read-only=false`", options.Name)
 		}
+		if options.existing != nil {
+			options.repositoryID = options.existing.ID
+			s.client = s.client.WithRepositoryID(options.repositoryID)
+		}
 		importSource := s.importURL
 		if info, err := os.Stat(arguments[0]); err == nil && info.IsDir() {
 			importSource = s.importDirectory
 		}
 		imported, err := importSource(arguments[0], options)
 		if err != nil && options.existing != nil {
+			if _, lookupErr := s.client.GetRepository(s.ctx, options.Name); client.GetCode(lookupErr) == client.CodeNotFound {
+				return newRepositoryDeletedError(options.Name)
+			}
 			return fmt.Errorf("repository %s already exists, and its refresh failed: %w", options.Name, err)
 		}
 		return s.printRepository(imported, err)
@@ -95,8 +104,9 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 	if err != nil {
 		return nil, err
 	}
+	options.repositoryID = created.ID
 	// The repository's own token cannot address another repository that takes its name.
-	owner := s.client.WithToken(created.Token)
+	owner := s.client.WithToken(created.Token).WithRepositoryID(created.ID)
 	var imported *api.Repository
 	if err = s.pushRefs(source, created.Token, options); err == nil {
 		imported, err = s.verifyImport(owner, source, created.Name)
@@ -108,10 +118,16 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 	// The name has been public since its creation, so a ref may be another client's acknowledged push.
 	if deleteErr := owner.DeleteUnwrittenRepository(uninterrupted, created.Name); client.GetCode(deleteErr) == client.CodeConflict {
 		return nil, fmt.Errorf("%w\nrepository %s was kept, because it has refs: run the command again, or delete it", err, created.Name)
+	} else if client.GetCode(deleteErr) == client.CodeNotFound {
+		return nil, fmt.Errorf("%w\n%w", err, newRepositoryDeletedError(created.Name))
 	} else if deleteErr != nil {
 		return nil, fmt.Errorf("%w\nthe incomplete repository may remain, so run `gitfleet repo delete %s`: %w", err, created.Name, deleteErr)
 	}
 	return nil, err
+}
+
+func newRepositoryDeletedError(name string) error {
+	return fmt.Errorf("repository %s was deleted or expired during the import; any repository that has the name now is another one", name)
 }
 
 // verifyImport returns the repository name if it has every ref of source. The exit status of

@@ -37,6 +37,8 @@ type call struct {
 	subject     string
 	query       url.Values
 	reservation admission.Reservation
+	// expectedID is the value of api.RepositoryIDHeader, or zero.
+	expectedID model.RepoID
 	// input is the decoded request body, if there is one.
 	input    any
 	hasBegun bool
@@ -174,7 +176,8 @@ func (c *call) authorizePath(permission auth.Permission) error {
 	case name != "":
 		c.subject = namespace + "/" + strings.TrimSuffix(name, ".git")
 		c.repository = c.subject
-		err = api.ValidateName(c.subject)
+		c.expectedID, err = shardapi.ParseExpectedID(c.request.Header.Get(api.RepositoryIDHeader))
+		err = cmp.Or(api.ValidateName(c.subject), err)
 	case namespace != "":
 		c.subject = namespace
 		err = api.ValidateNamespace(namespace)
@@ -209,6 +212,7 @@ func (c *call) parseFlag(name string) (bool, error) {
 // getTarget returns the repository in the path.
 func (c *call) getTarget() shardapi.Target {
 	target := c.claims.NewTarget(c.subject)
+	target.ID = c.expectedID
 	target.IsAuxiliary = c.metrics == adminMetrics || c.metrics == feedMetrics
 	return target
 }

@@ -44,6 +44,7 @@ func parseGitHead(request *http.Request, operation smarthttp.Operation, name str
 		UserAgent:        getField(request.Header, "User-Agent"),
 		ContentEncoding:  getField(request.Header, "Content-Encoding"),
 		RequestID:        getField(request.Header, api.RequestIDHeader),
+		ExpectedID:       getField(request.Header, api.RepositoryIDHeader),
 		ClosesConnection: request.Close,
 		IsForwarded:      (operation == smarthttp.Push || operation == smarthttp.AdvertisePush) && isForwarded(request.Header),
 		ContentLength:    request.ContentLength,

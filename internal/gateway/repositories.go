@@ -95,6 +95,9 @@ func (s *Server) deleteRepository(c *call) error {
 }
 
 func (s *Server) restoreRepository(c *call) error {
+	if !c.expectedID.IsZero() {
+		return status.Errorf(status.Invalid, "a restore does not take the header %s", api.RepositoryIDHeader)
+	}
 	var input api.RestoreRequest
 	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
 		return err

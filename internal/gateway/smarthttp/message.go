@@ -17,6 +17,8 @@ type Request struct {
 	Method, Path, RemoteAddress string
 	// Authorization, GitProtocol, UserAgent, ContentEncoding and RequestID are the values of those headers.
 	Authorization, GitProtocol, UserAgent, ContentEncoding, RequestID string
+	// ExpectedID is the value of api.RepositoryIDHeader.
+	ExpectedID string
 	// IsForwarded is set for a push or push advertisement that came through an HTTP proxy.
 	IsForwarded bool
 	// ClosesConnection is set if the request announces that no other follows it.

@@ -145,7 +145,11 @@ func (s *Service) authorizeRequest(ctx context.Context, request *Request) (shard
 	if request.Operation == AdvertisePush || request.Operation == Push {
 		permission = auth.Push
 	}
-	return claims.NewTarget(request.Name), claims.Authorize(permission, request.Name)
+	target := claims.NewTarget(request.Name)
+	if target.ID, err = shardapi.ParseExpectedID(request.ExpectedID); err != nil {
+		return shardapi.Target{}, err
+	}
+	return target, claims.Authorize(permission, request.Name)
 }
 
 func (e *exchange) confirmTokenKey(ctx context.Context) error {

@@ -1,0 +1,82 @@
+package product
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/test/testcluster"
+)
+
+func TestImportDoesNotChangeRepositoryThatTakesTheName(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	source := testcluster.NewWorkTree(t, "--initial-branch=release")
+	source.CommitFile("a", nil)
+	original := runJSON[api.Repository](f.newCommandLine(), "repo", "import", source.Directory, "team/original")
+	expectedRefs := source.RunGit("ls-remote", "--symref", ".")
+	source.RunGit("branch", "--move", "release/2")
+	nodeURL, err := url.Parse(f.Nodes[0].URL)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(nodeURL)
+
+	for mode, test := range map[string]struct {
+		// firstIndex is the index of the first request after the one that finds or creates the repository.
+		firstIndex int32
+		flags      []string
+	}{
+		"refresh": {1, []string{"--force", "--prune", "--default-branch=release/2", "--label=k=v"}},
+		"first":   {2, nil},
+		"admit":   {2, []string{"--admit-objects=" + strings.Repeat("1", 40)}},
+	} {
+		// Each iteration replaces the repository before a later request, until the import needs no further one.
+		for index := test.firstIndex; ; index++ {
+			name := fmt.Sprintf("team/%s-%d", mode, index)
+			if mode == "refresh" {
+				f.Nodes[0].ForkRepository(original.Name, name)
+			}
+			var requestCount atomic.Int32
+			var replacement api.Repository
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if requestCount.Add(1) == index+1 {
+					assert.NoError(t, f.Nodes[0].TryCall(http.MethodDelete, "/v1/repos/"+name, nil, nil))
+					assert.NoError(t, f.Nodes[0].TryCall(http.MethodPost, "/v1/repos/team/original/forks", map[string]string{"name": name}, &replacement))
+				}
+				proxy.ServeHTTP(writer, request)
+			}))
+			cli := commandLine{t, []string{"GITFLEET_URL=" + server.URL, "GITFLEET_TOKEN=" + f.AdminToken}}
+			_, importErr := cli.tryProgram("", testcluster.GetExecutable(t), append([]string{"repo", "import", source.Directory, name}, test.flags...)...)
+			server.Close()
+			if requestCount.Load() <= index {
+				require.NoError(t, importErr, name)
+				require.Greater(t, index, test.firstIndex, name)
+				break
+			}
+			assert.Equal(t, expectedRefs, source.RunGit("ls-remote", "--symref", replacement.GetAuthenticatedRemote()), name)
+			current, err := f.admin.GetRepository(t.Context(), name)
+			require.NoError(t, err)
+			assert.Empty(t, current.Labels, name)
+			if assert.ErrorContains(t, importErr, "was deleted or expired during the import", name) {
+				assert.NotContains(t, importErr.Error(), "repo delete", name)
+			}
+		}
+	}
+}
+
+func TestRepositoryIDHeaderRejectsInvalidUse(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	repository := f.Nodes[0].CreateRepository("team/app")
+	for _, id := range []string{"xyz", "01", strings.Repeat("0", len(repository.ID))} {
+		f.requireStatus(400, f.AdminToken, "DELETE", "/v1/repos/team/app", nil, api.RepositoryIDHeader, id)
+	}
+	f.requireStatus(400, f.AdminToken, "POST", "/v1/repos/team/app/restore", api.RestoreRequest{}, api.RepositoryIDHeader, repository.ID)
+	f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/team/app", nil, api.RepositoryIDHeader, repository.ID)
+}
