@@ -5,13 +5,13 @@ An independent model-run review found both cases, as regressions of the [fix for
 ## Several renamed files
 
 - **Cause:** Files above 4 MiB have no similarity score, so they were paired in path order, and each change was tried in the wrong file.
-- **Fix:** A large file with several possible sources refuses the merge.
-- **Test:** `TestPairSimilarFiles_doesNotGuessTheSourceOfALargeFile`.
+- **Fix:** The trial maps large files from a temporary file and computes their scores. Refusing a file with several possible sources was not enough: a less similar copy below 4 MiB still outranked the renamed file above it.
+- **Cost:** The trial reads the candidates. With a renamed text of 110 MB, a landing took 5 s. Beyond 256 MiB of candidates or 16 MiB of their signatures, the merge is refused even without a revert.
+- **Tests:** `TestPairSimilarFiles_doesNotGuessTheSourceOfALargeFile`, `TestLandingTrialMerge/renamed`, and `TestPairSimilarFiles_limitsTheSizeOfCandidates`, which has the expected failure.
 
 ## A moved block
 
 - **Cause:** A chunk of a condensed text weighs as one line, so the comparison took another block as moved than Git does. The hunk conflicted, and the trial resolved that to the branch's version.
 - **Fix:** If chunks have several lines, a conflicting hunk counts as restored.
 - **Test:** `TestMergeBlobs_findsAnUndoneHunkInAMovedBlockOfALargeText`.
-
-**Cost:** Such merges can be refused without any revert. The README lists that.
+- **Open:** Such merges can be refused without any revert, which `TestMergeBlobs_findsAnUndoneHunkInALargeText` has as an expected failure. An attempt counted a conflicting hunk as restored only if the branch still had its old lines between the same neighbors. It missed 3 restorations after a revert in 20,000 generated merges, where the landed change itself moved a block of repeated lines, and was dropped.

@@ -1,6 +1,7 @@
 package product
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ func TestLandingTrialMerge(t *testing.T) {
 		"sibling":   testLandingAcceptsSiblingEditsOfALargeText,
 		"insertion": testLandingKeepsTheRevertOfAnEditedInsertion,
 		"basename":  testLandingKeepsARevertInAFilePairedByBaseName,
+		"renamed":   testLandingKeepsARevertInRenamedLargeTexts,
 	})
 }
 
@@ -66,6 +68,38 @@ func testLandingKeepsARevertInAFilePairedByBaseName(f *fixture, namespace string
 	upstream.RunGit("push")
 	w.RunGit("pull", "--no-rebase", "--no-edit")
 	require.Contains(f.t, w.RunGit("show", "HEAD:lib/lines"), "edited line 5")
+	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
+	require.ErrorContains(f.t, err, "reapplies")
+}
+
+func testLandingKeepsARevertInRenamedLargeTexts(f *fixture, namespace string) {
+	name, newPaths := namespace+"/app", map[string]string{"dev": "validation", "train": "training"}
+	formatText := func(path, firstLine string) []byte {
+		text := []byte(firstLine + "\n")
+		for len(text) <= 4<<20 {
+			text = fmt.Appendf(text, "%d,%s\n", len(text), strings.Repeat(path, 100))
+		}
+		return text
+	}
+	f.createWithLines(name)
+	w := f.cloneRepository(name)
+	for path := range newPaths {
+		w.CommitFile(path, formatText(path, path+" header"))
+	}
+	w.RunGit("push")
+	f.appendFile(name, "other", []byte("other"))
+	for path := range newPaths {
+		w.CommitFile(path, formatText(path, path+" landed"))
+	}
+	landHead(w)
+	upstream := f.cloneRepository(name)
+	for path, newPath := range newPaths {
+		upstream.RunGit("rm", path)
+		upstream.CommitFile(newPath, append(formatText(path, path+" header"), "new row\n"...))
+	}
+	upstream.RunGit("push")
+	w.RunGit("pull", "--no-rebase", "--no-edit")
+	require.Contains(f.t, w.RunGit("grep", "landed"), "validation:dev landed")
 	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
 	require.ErrorContains(f.t, err, "reapplies")
 }

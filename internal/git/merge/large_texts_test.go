@@ -49,6 +49,10 @@ func TestMergeBlobs_findsAnUndoneHunkInALargeText(t *testing.T) {
 	knownbug.ExpectFailure(t, "a trial merge cannot compare texts whose changed regions exceed 150,000 lines", func(t require.TestingT) {
 		require.False(t, hasTakenHunk)
 	})
+	hasTakenHunk = takesTheirHunk(t, [3][]byte{baseText, editRows(0, 70_000, 70_001, 90_000, 159_999), theirText})
+	knownbug.ExpectFailure(t, "a trial merge takes a hunk of a large text as undone if the next line has changed", func(t require.TestingT) {
+		require.False(t, hasTakenHunk)
+	})
 }
 
 func TestCondenseTexts_preservesTheResultOfATrialMerge(t *testing.T) {
@@ -112,7 +116,7 @@ func TestPairSimilarFiles_doesNotGuessTheSourceOfALargeFile(t *testing.T) {
 	t.Parallel()
 	m := &treeMerge{Workspace: NewWorkspace(t.Context(), gittest.NewStore(t, object.SHA1, 1<<20))}
 	addBlob := func(line string, extraCount int) diff.Node {
-		content := bytes.Repeat([]byte(line), diff.MaxTextBytes+1+extraCount)
+		content := bytes.Repeat([]byte(line+"\n"), (diff.MaxTextBytes+2+2*extraCount)/2)
 		id := gittest.ComputeID(object.TypeBlob, content)
 		m.created[id] = content
 		return diff.Node{Mode: object.ModeFile, ID: id}
@@ -124,5 +128,34 @@ func TestPairSimilarFiles_doesNotGuessTheSourceOfALargeFile(t *testing.T) {
 		isRelevant: map[string]bool{"dev": true, "train": true}, isPaired: map[string]bool{}, sources: map[string]string{},
 	}
 	m.prefersOurs = true
-	require.True(t, isRefusal(p.pairSimilarFiles()), "the sources are %v", p.sources)
+	require.NoError(t, p.pairSimilarFiles())
+	require.Equal(t, map[string]string{"training": "train", "validation": "dev"}, p.sources)
+
+	// A target above diff.MaxTextBytes is more similar than one below it.
+	p.deleted = []diff.Change{{Path: "data", Old: addBlob("d", -1000)}}
+	p.added = []diff.Change{{Path: "extended", New: addBlob("d", 0)}, {Path: "sample", New: addBlob("d", -1<<19)}}
+	p.isRelevant, p.sources = map[string]bool{"data": true}, map[string]string{}
+	require.NoError(t, p.pairSimilarFiles())
+	require.Equal(t, map[string]string{"extended": "data"}, p.sources)
+}
+
+func TestPairSimilarFiles_limitsTheSizeOfCandidates(t *testing.T) {
+	t.Parallel()
+	m := &treeMerge{Workspace: NewWorkspace(t.Context(), gittest.NewStore(t, object.SHA1, 1<<20))}
+	m.prefersOurs = true
+	content := make([]byte, diff.MaxTextBytes+2)
+	var nodes [2]diff.Node
+	for index := range nodes {
+		nodes[index] = diff.Node{Mode: object.ModeFile, ID: gittest.ComputeID(object.TypeBlob, content[index:])}
+		m.created[nodes[index].ID] = content[index:]
+	}
+	// Earlier candidates have used all of the limit except for the size of one file.
+	m.renames.workBytes = maxRenameWorkBytes - len(content)
+	p := trialPairing{
+		treeMerge: m, deleted: []diff.Change{{Path: "old", Old: nodes[0]}}, added: []diff.Change{{Path: "new", New: nodes[1]}},
+		isRelevant: map[string]bool{"old": true}, isPaired: map[string]bool{}, sources: map[string]string{},
+	}
+	err := p.pairSimilarFiles()
+	require.True(t, err == nil || isRefusal(err), "%v", err)
+	knownbug.ExpectFailure(t, "a trial merge is refused if the candidates of a rename exceed 256 MiB", func(t require.TestingT) { require.NoError(t, err) })
 }

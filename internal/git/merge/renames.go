@@ -6,6 +6,7 @@ import (
 
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/spill"
 )
 
 const (
@@ -190,7 +191,7 @@ func (m *treeMerge) mayBeSimilar(first, second diff.Node) (bool, error) {
 	if err := cmp.Or(firstErr, secondErr); err != nil || 100*min(firstSize, secondSize) < minRenamePercent*largerSize {
 		return false, err
 	}
-	if largerSize > diff.MaxTextBytes {
+	if largerSize > diff.MaxTextBytes && !m.prefersOurs {
 		return true, nil
 	}
 	firstSignature, firstErr := m.getSignature(first.ID)
@@ -219,8 +220,17 @@ func (m *treeMerge) getSignature(id object.ID) (diff.Signature, error) {
 	if m.renames.signatures == nil {
 		m.renames.signatures = map[object.ID]diff.Signature{}
 	}
-	content, err := m.readObject(id)
+	size, err := m.getSize(id)
+	if err := cmp.Or(err, m.chargeRenameCheck(0, int(size))); err != nil {
+		return diff.Signature{}, err
+	}
+	content, isRead, err := m.readSmallObject(id)
+	if !isRead && err == nil {
+		var buffer *spill.Buffer
+		content, buffer, err = m.mapBlob(id)
+		defer buffer.Release()
+	}
 	signature := diff.ComputeSignature(content)
 	m.renames.signatures[id] = signature
-	return signature, cmp.Or(err, m.chargeRenameCheck(changeBytes+signature.GetSize(), len(content)))
+	return signature, cmp.Or(err, m.chargeRenameCheck(changeBytes+signature.GetSize(), 0))
 }

@@ -134,9 +134,6 @@ func (p *trialPairing) pairSimilarFiles() error {
 			if isSimilar {
 				pairs = append(pairs, pair)
 				slices.SortStableFunc(pairs[start:], comparePairs)
-				if len(pairs) > start+1 && pairs[len(pairs)-1].score == 0 { // The score of a large file is unknown.
-					return newRefusal("the large file %q has several possible sources of a rename", target.Path)
-				}
 				pairs = pairs[:min(len(pairs), start+diff.MaxSourcesPerTarget)]
 			}
 		}
@@ -158,7 +155,6 @@ func (p *trialPairing) pairSimilarFiles() error {
 	return nil
 }
 
-// measurePair gives large files, which have no signature, the score 0.
 func (p *trialPairing) measurePair(source, target *diff.Change) (pair renamePair, isSimilar bool, err error) {
 	pair = renamePair{source: source, target: target}
 	if isSimilar, err = p.mayBeSimilar(source.Old, target.New); isSimilar {
