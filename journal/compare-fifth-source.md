@@ -4,4 +4,5 @@
 - **Symptom:** Five similar files were replaced by five others. `compare` reported five renames, and git four. 5c1499f has this too.
 - **Cause:** Git considers only the four most similar sources of each added file, and `pairSimilarFiles` considered all.
 - **Fix:** It has the same limit.
-- **Test:** `TestCompareConsidersFourSourcesOfARename`.
+- **Follow-up:** An independent model-run test of that fix found two more differences. A last step, meant for comparisons beyond the limits, still paired a fifth source with an equal base name. And among tied sources, Git keeps and orders its four differently. That step now runs only beyond the limits, and `selectSources` has Git's order. Of 1,200 generated comparisons of similar files, 278 differed from git before, and none after.
+- **Tests:** `TestCompareConsidersFourSourcesOfARename` and `TestCompareSelectsTheSourcesOfRenamesLikeGit`.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
@@ -73,4 +74,40 @@ func TestCompareConsidersFourSourcesOfARename(t *testing.T) {
 	}
 	require.Len(t, targets, 4)
 	require.Equal(t, strings.Fields(w.RunGit("diff", "--name-only", "--diff-filter=R", base, "HEAD")), targets)
+}
+
+func TestCompareSelectsTheSourcesOfRenamesLikeGit(t *testing.T) {
+	f := startFixture(t)
+	for name, test := range map[string]struct {
+		// suffixes has the last lines of each deleted file.
+		suffixes   []string
+		addedName  string
+		addedCount int
+	}{
+		"team/names": {[]string{"a\n", "aa\n", "aaa\n", "aaaa\n", "aaaaa\n"}, "index", 5},
+		"team/tie":   {[]string{"aaa\n", "bbb\n", "ccc\n", "ddd\n", "e\n"}, "main", 2},
+	} {
+		f.createWithLines(name)
+		w := f.cloneRepository(name)
+		var base string
+		for index, suffix := range test.suffixes {
+			base = w.CommitFile(fmt.Sprintf("old/%d/index", index), []byte(formatNumberedLines()+suffix))
+		}
+		w.RunGit("rm", "-r", "old")
+		for index := range test.addedCount {
+			w.CommitFile(fmt.Sprintf("new/%d/%s", index, test.addedName), []byte(formatNumberedLines()+fmt.Sprintln(index)))
+		}
+		w.RunGit("push")
+		var expected, actual [][]string
+		for line := range strings.Lines(w.RunGit("diff", "--name-status", "--diff-filter=R", base, "HEAD")) {
+			expected = append(expected, strings.Fields(line)[1:])
+		}
+		for _, file := range decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+name+"/compare?head=main&base="+base, nil)).Files {
+			if file.RenamedFrom != "" {
+				actual = append(actual, []string{file.RenamedFrom, file.Path})
+			}
+		}
+		require.NotEmpty(t, expected, name)
+		assert.Equal(t, expected, actual, name)
+	}
 }

@@ -90,7 +90,7 @@ func (c *comparison) detectRenames() error {
 		}
 		if step.needsEqualID {
 			c.pairEqualFiles(pairedGroups)
-		} else if err := c.pairSimilarFiles(pairedGroups, minPercent); err != nil {
+		} else if isWithinLimits, err := c.pairSimilarFiles(pairedGroups, minPercent); err != nil || isWithinLimits && !step.needsEqualName {
 			return err
 		}
 	}
@@ -152,7 +152,7 @@ func (c *comparison) pairEqualFiles(groups []*[2][]*renameCandidate) {
 }
 
 // pairSimilarFiles pairs the most similar deleted and added files of each group.
-func (c *comparison) pairSimilarFiles(groups []*[2][]*renameCandidate, minPercent int) error {
+func (c *comparison) pairSimilarFiles(groups []*[2][]*renameCandidate, minPercent int) (isWithinLimits bool, err error) {
 	var candidates []*renameCandidate
 	var pairCount, totalBytes int64
 	for _, group := range groups {
@@ -163,45 +163,55 @@ func (c *comparison) pairSimilarFiles(groups []*[2][]*renameCandidate, minPercen
 		totalBytes += min(candidate.size, diff.MaxTextBytes)
 	}
 	if pairCount > maxRenamePairs || totalBytes > maxRenameBytes {
-		return nil
+		return false, nil
 	}
 	if err := cmp.Or(c.account.Charge(pairCount*pairBytes), c.computeSignatures(candidates)); err != nil {
-		return err
-	}
-	type scoredPair struct {
-		source, target *renameCandidate
-		// nameScore is 1 for equal base names, which breaks a tie of score.
-		score, nameScore int
+		return true, err
 	}
 	var pairs []scoredPair
 	for _, group := range groups {
-		for _, source := range group[0] {
-			if err := cmp.Or(c.ctx.Err(), c.account.Spend(int64(len(group[1])*source.signature.GetSize()/8))); err != nil {
-				return err
+		for _, target := range group[1] {
+			if err := cmp.Or(c.ctx.Err(), c.account.Spend(int64(len(group[0])*target.signature.GetSize()/8))); err != nil {
+				return true, err
 			}
-			for _, target := range group[1] {
-				if 100*min(source.size, target.size) < diff.RenamePercent*max(source.size, target.size) {
-					continue
-				}
-				if score := source.signature.MeasureScore(target.signature); score >= minPercent*diff.ScorePerPercent {
-					pair := scoredPair{source: source, target: target, score: score}
-					if path.Base(source.Path) == path.Base(target.Path) {
-						pair.nameScore = 1
-					}
-					pairs = append(pairs, pair)
-				}
-			}
+			pairs = append(pairs, selectSources(group[0], target)...)
 		}
 	}
-	slices.SortStableFunc(pairs, func(a, b scoredPair) int { return cmp.Or(b.score-a.score, b.nameScore-a.nameScore) })
-	sourceCounts := map[*renameCandidate]int{}
+	slices.SortStableFunc(pairs, comparePairs)
 	for _, pair := range pairs {
-		sourceCounts[pair.target]++
-		if sourceCounts[pair.target] <= diff.MaxSourcesPerTarget && !c.isRenamed(pair.source) && !c.isRenamed(pair.target) {
+		if pair.score >= minPercent*diff.ScorePerPercent && !c.isRenamed(pair.source) && !c.isRenamed(pair.target) {
 			c.addRename(pair.source, pair.target, pair.score/diff.ScorePerPercent)
 		}
 	}
-	return nil
+	return true, nil
+}
+
+// scoredPair is a possible rename. nameScore is 1 for equal base names, which breaks a tie of score.
+type scoredPair struct {
+	source, target   *renameCandidate
+	score, nameScore int
+}
+
+func comparePairs(a, b scoredPair) int { return cmp.Or(b.score-a.score, b.nameScore-a.nameScore) }
+
+// selectSources pairs target with the diff.MaxSourcesPerTarget most similar of sources. As in Git,
+// a better pair takes the index of the first worst one, and that order decides ties.
+func selectSources(sources []*renameCandidate, target *renameCandidate) (pairs []scoredPair) {
+	for _, source := range sources {
+		pair := scoredPair{source: source, target: target}
+		if 100*min(source.size, target.size) >= diff.RenamePercent*max(source.size, target.size) {
+			pair.score = source.signature.MeasureScore(target.signature)
+		}
+		if path.Base(source.Path) == path.Base(target.Path) {
+			pair.nameScore = 1
+		}
+		if len(pairs) < diff.MaxSourcesPerTarget {
+			pairs = append(pairs, pair)
+		} else if worst := slices.MaxFunc(pairs, comparePairs); comparePairs(pair, worst) < 0 {
+			pairs[slices.Index(pairs, worst)] = pair
+		}
+	}
+	return pairs
 }
 
 func (c *comparison) computeSignatures(candidates []*renameCandidate) error {
