@@ -86,11 +86,15 @@ func (s *Server) pushRef(c *call, record *model.Repository, name string, input a
 	return ref, s.newLostRaceError(c, request.Target, name, "is not at expected_id "+update.Old.String())
 }
 
-// newLostRaceError reports a failed compare-and-swap of the ref name, with its current value if that can be read.
+// newLostRaceError reports a failed compare-and-swap of the ref name, with its current value if it exists.
 func (s *Server) newLostRaceError(c *call, target shardapi.Target, name, problem string) error {
 	failure := &refError{error: status.Errorf(status.Conflict, "%s %s", name, problem)}
-	page, _ := readContent[api.RefList](s, c, target, "/refs?limit=1&prefix="+url.QueryEscape(name), nil)
-	if len(page.Refs) > 0 && page.Refs[0].Name == name {
+	page, err := readContent[api.RefList](s, c, target, "/refs?limit=1&prefix="+url.QueryEscape(name), nil)
+	if err != nil {
+		return err // A conflict without currentTip would report the ref as absent.
+	}
+	encodedName := api.EncodeUnlessUTF8(name)
+	if len(page.Refs) > 0 && page.Refs[0].NameBase64 == encodedName && (encodedName != "" || page.Refs[0].Name == name) {
 		failure.currentTip = page.Refs[0].ID
 	}
 	return failure
