@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,6 +12,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
 // delayingBackend runs duringListing within its first listing, which then has the repository a/newer.
@@ -49,4 +52,38 @@ func TestDeleteNamespace_sparesRepositoriesThatWereCreatedAfterACopySucceeded(t 
 	delayed := write.send(server, "key")
 	require.JSONEq(t, `{"deleted_count": 2, "skipped_count": 1, "has_more": false}`, copyResponse)
 	require.Equal(t, copyResponse, delayed.Body.String())
+}
+
+// namespaceBackend lists the repositories of names. Deletions remove them, or fail with deleteErr.
+type namespaceBackend struct {
+	faultyBackend
+	names     []string
+	deleteErr error
+}
+
+func (b *namespaceBackend) List(context.Context, shardapi.ListRequest) (*shardapi.ListPage, error) {
+	page := new(shardapi.ListPage)
+	for _, name := range b.names {
+		page.Repositories = append(page.Repositories, newTestRecord(name))
+	}
+	return page, nil
+}
+
+func (b *namespaceBackend) DeleteWithOptions(_ context.Context, call shardapi.ChangeCall) error {
+	if b.deleteErr == nil {
+		b.names = slices.DeleteFunc(b.names, func(name string) bool { return name == call.Target.Name })
+	}
+	return b.deleteErr
+}
+
+func TestDeleteNamespace_hasMoreIfARepositoryWasCreatedAfterARefusedAttempt(t *testing.T) {
+	for _, newerNames := range [][]string{{}, {"a/newer"}} {
+		backend := &namespaceBackend{faultyBackend{t: t}, []string{"a/older"}, status.Errorf(status.Unavailable, "injected failure")}
+		server, write := newTestServer(t, backend), restWrite{http.MethodDelete, "/v1/namespaces/a", ""}
+		require.Equal(t, http.StatusServiceUnavailable, write.send(server, "key").Code)
+		backend.names, backend.deleteErr = append(backend.names, newerNames...), nil
+		expected := fmt.Sprintf(`{"deleted_count": 1, "skipped_count": 0, "has_more": %t}`, len(newerNames) > 0)
+		require.JSONEq(t, expected, write.send(server, "key").Body.String())
+		require.Equal(t, newerNames, backend.names)
+	}
 }

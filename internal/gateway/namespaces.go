@@ -114,8 +114,14 @@ func (s *Server) deleteNamespace(c *call) error {
 		if err != nil {
 			return api.NamespaceDeletion{}, err
 		}
+		isEarlierPlan := c.isReplay
 		c.isReplay = false // A recorded plan may be unfinished.
-		return s.executeDeletion(c, plan, shardapi.ChangeCall{Idempotency: idempotency, Purges: purges, SkipsProtected: !isForced})
+		deletion, err := s.executeDeletion(c, plan, shardapi.ChangeCall{Idempotency: idempotency, Purges: purges, SkipsProtected: !isForced})
+		if err == nil && isEarlierPlan && !deletion.HasMore { // plan lacks the repositories that were created since an earlier attempt.
+			remaining, listErr := s.planDeletion(c, isForced)
+			deletion.HasMore = listErr != nil || len(remaining.Repositories) > 0
+		}
+		return deletion, err
 	})
 	switch {
 	case err == nil:
