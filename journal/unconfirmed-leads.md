@@ -13,6 +13,7 @@ Independent model-run tests of commit fffb84b and later ones reported these. Non
 | A cancelled checkpoint's worker may rename an old database over an installed snapshot | Only by reading, and a second reading contradicts it: `worker.Call` returns only after the response or the worker's exit, its caller holds the database's lock, and the installation takes all those locks |
 | A large push or a prune of a busy repository may repeatedly lose its unpinned version | Not reproduced beside 861 small pushes with `--checkpoint-bytes=1MiB`: 41 of 41 pushes of 20 MiB succeeded, and 7 of 10 prunes; the other 3 were refused for disk space. Long waits for a worker were not tried |
 | A shard outage of about a minute may make a backup partial | In one run an outage of 50 s gave a complete backup. By reading, one that ends between a repository's last attempt and the next listing omits it; the backup is then `partial` and names it |
+| If `--restore-window` is shortened between two deletions of one name, the newer window ends first, and a restore may return the older repository | Only by reading. [The same effect of disk pressure](restore-of-earlier-holder.md) is fixed |
 | `compare` with the empty tree as its base gets 404 | In one test of clients |
 | Workers reached 119 MiB on a chain of 22 forks whose flattening was refused | Once, without cgroups |
 | An upgrade beside a paused node of 0b2bdf3 left six shards leaderless for a while | Once |

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -42,6 +44,17 @@ func (c *Catalog) FindRestorable(name string) *model.Repository {
 		return c.GetRepository(*id)
 	}
 	return nil
+}
+
+// ListRestorableUpTo returns the restorable repositories that had the name of last before it, oldest first, and then last.
+func (c *Catalog) ListRestorableUpTo(last *model.Repository) (repositories []*model.Repository) {
+	for _, id := range scanRows[model.RepoID](&c.overlay, makeRestorablePrefix(last.Name), "") {
+		if repository := c.GetRepository(*id); repository.DeletedIndex <= last.DeletedIndex {
+			repositories = append(repositories, repository)
+		}
+	}
+	slices.Reverse(repositories)
+	return repositories
 }
 
 // NewNotRestorableError reports that FindRestorable found nothing.

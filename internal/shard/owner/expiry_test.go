@@ -66,3 +66,20 @@ func TestReclaimSpace_endsRestoreWindowsWhileLogIsBacklogged(t *testing.T) {
 		return queryCatalog(t, l, func(c *catalog.Catalog) bool { return c.GetRepository(id) == nil })
 	})
 }
+
+func TestReclaimSpace_leavesNoEarlierHolderOfTheNameToRestore(t *testing.T) {
+	t.Parallel()
+	l := startSingleOwner(t).waitForLeader(1)
+	var ids []model.RepoID
+	for _, sizeBytes := range []int64{1, 1, reclaimBatchBytes, 1} {
+		id := model.NewRepoID(1)
+		requireCommand(t, l, catalog.Command{Create: &model.Repository{State: model.RepoState{ID: id}, Name: "a/b", SizeBytes: sizeBytes}})
+		requireCommand(t, l, catalog.Command{Delete: &id, RestoreWindow: time.Hour.Milliseconds()})
+		ids = append(ids, id)
+	}
+	_, err := l.reclaimSpace(t.Context(), nil)
+	require.NoError(t, err)
+	restorable := queryCatalog(t, l, func(c *catalog.Catalog) []*model.Repository { return c.ListLargestRestorable(len(ids)) })
+	require.Len(t, restorable, 1)
+	require.Equal(t, ids[3], restorable[0].State.ID)
+}

@@ -121,19 +121,34 @@ func (l leader) reclaimSpace(context.Context, *shardCall) (*actorapi.Empty, erro
 	}
 	var group errgroup.Group
 	var byteCount int64
+	lastByName := map[string]*model.Repository{}
 	for _, repository := range largest {
-		group.Go(func() error {
-			_, err := l.propose(&catalog.Command{EndRestoreWindow: &repository.State.ID})
-			if err == nil {
-				slog.Warn("ended a restore window early because a replica's disk is nearly full",
-					"repository", repository.Name, "repository_id", repository.State.ID.String(), "size_bytes", repository.SizeBytes)
-			}
-			return err
-		})
+		if last := lastByName[repository.Name]; last == nil || last.DeletedIndex < repository.DeletedIndex {
+			lastByName[repository.Name] = repository
+		}
 		byteCount += repository.SizeBytes
 		if byteCount >= reclaimBatchBytes {
 			break
 		}
 	}
+	for _, last := range lastByName {
+		group.Go(func() error { return l.endRestoreWindowsUpTo(last) })
+	}
 	return nil, group.Wait()
+}
+
+// endRestoreWindowsUpTo first ends the windows of the earlier holders of last.Name, which a restore would otherwise return instead of last.
+func (l leader) endRestoreWindowsUpTo(last *model.Repository) error {
+	repositories, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []*model.Repository { return c.ListRestorableUpTo(last) })
+	if err != nil {
+		return err
+	}
+	for _, repository := range repositories {
+		if _, err := l.propose(&catalog.Command{EndRestoreWindow: &repository.State.ID}); err != nil {
+			return err
+		}
+		slog.Warn("ended a restore window early because a replica's disk is nearly full",
+			"repository", repository.Name, "repository_id", repository.State.ID.String(), "size_bytes", repository.SizeBytes)
+	}
+	return nil
 }
