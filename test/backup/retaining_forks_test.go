@@ -193,6 +193,30 @@ func TestPrune_namesTheCopyOfAnEarlierPruneAfterALargeOne(t *testing.T) {
 	}
 }
 
+func TestPrune_keepsTheSampleOfAForkThatANamespaceTokenCannotSearch(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "other/child"})
+	token, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
+	require.NoError(t, err)
+	for _, hasCopy := range []bool{false, true, false, false} {
+		if hasCopy {
+			tree.RunGit("push", f.getRemote("other/child"), f.pushFile(tree, "team/base", inlineBytes)+":main")
+		} else {
+			f.pushFullSample(tree, "team/base")
+		}
+		tree.RunGit("reset", "--hard", firstCommit)
+		tree.RunGit("push", "--force", f.getRemote("team/base"), "HEAD:main")
+		var result api.GarbageCollection
+		f.Nodes[0].WithToken(token.Token).Call(http.MethodPost, "/v1/repos/team/base/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, &result)
+		require.Positive(t, result.RemovedObjects)
+		require.Zero(t, result.RetainingForks)
+	}
+	require.Equal(t, []string{"other/child"}, f.pruneNow("team/base").RetainingForkNames)
+}
+
 // pushFullSample pushes as many files as model.Repository.RemovedIDs holds.
 func (f *fixture) pushFullSample(tree *testcluster.WorkTree, name string) {
 	for index := range model.MaxRemovedIDs {

@@ -69,4 +69,6 @@ type retainingResponse struct {
 	Candidates []model.RepoID `msg:",omitempty"`
 	// CopiedIDs has one of retainingCall.RemovedIDs for each fork that counts because it has some.
 	CopiedIDs []object.ID `msg:",omitempty"`
+	// IsPartial is set if CopiedIDs may omit a fork that did not answer, or that the caller may not search completely.
+	IsPartial bool `msg:",omitempty"`
 }

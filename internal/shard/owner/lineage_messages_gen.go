@@ -452,8 +452,8 @@ func (z *retainingCall) Msgsize() (s int) {
 func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Candidates == nil {
 		zb0001Len--
@@ -462,6 +462,10 @@ func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.CopiedIDs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.IsPartial == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -510,6 +514,11 @@ func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "IsPartial"
+			o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
+			o = msgp.AppendBool(o, z.IsPartial)
 		}
 	}
 	return
@@ -615,6 +624,12 @@ func (z *retainingResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "IsPartial":
+			z.IsPartial, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPartial")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -645,5 +660,6 @@ func (z *retainingResponse) Msgsize() (s int) {
 	for za0004 := range z.CopiedIDs {
 		s += z.CopiedIDs[za0004].Msgsize()
 	}
+	s += 10 + msgp.BoolSize
 	return
 }

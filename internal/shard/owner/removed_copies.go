@@ -41,12 +41,20 @@ func (l leader) listCopiedIDs(id model.RepoID, isAdmin bool) ([]object.ID, error
 	}
 	forks, err := l.findRetainingForks(l.ctx, repository, isAdmin)
 	copiedIDs := slices.DeleteFunc(slices.Clone(repository.RemovedIDs), func(id object.ID) bool { return !slices.Contains(forks.CopiedIDs, id) })
+	if forks.IsPartial { // Any of the other ids may identify a copy.
+		otherIDs := slices.DeleteFunc(slices.Clone(repository.RemovedIDs), func(id object.ID) bool { return slices.Contains(copiedIDs, id) })
+		copiedIDs = append(copiedIDs, otherIDs...)
+	}
 	return copiedIDs[:min(len(copiedIDs), model.MaxRemovedIDs/2)], err
+}
+
+func (call *retainingCall) excludesFork(fork *model.Repository) bool {
+	return call.Namespace != "" && model.GetNamespace(fork.Name) != call.Namespace
 }
 
 // selectRemovedObjects returns those of call.RemovedIDs that fork serves, or else those of call.UnstoredIDs that it stores.
 func (l leader) selectRemovedObjects(ctx context.Context, fork *model.Repository, call *retainingCall) (ids []object.ID, isKnown bool) {
-	if call.Namespace != "" && model.GetNamespace(fork.Name) != call.Namespace {
+	if call.excludesFork(fork) {
 		return nil, true
 	}
 	if fork.Phase == model.PendingFork || fork.Phase == model.Importing {

@@ -54,6 +54,7 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 		}
 		for _, response := range l.sendRetainingCalls(ctx, call, forksByShard) {
 			total.ReadableCount += response.ReadableCount
+			total.IsPartial = total.IsPartial || response.IsPartial
 			total.LiveNames, total.CopiedIDs = append(total.LiveNames, response.LiveNames...), append(total.CopiedIDs, response.CopiedIDs...)
 			retaining, candidates = append(retaining, response.Children...), append(candidates, response.Candidates...)
 		}
@@ -78,7 +79,7 @@ func (l leader) sendRetainingCalls(ctx context.Context, template retainingCall, 
 	calls.SetLimit(maxConcurrentForkReads)
 	for _, forks := range forksByShard {
 		for page := range slices.Chunk(forks, retainingPageSize) {
-			result := &retainingResponse{ReadableCount: len(page)}
+			result := &retainingResponse{ReadableCount: len(page), IsPartial: true}
 			responses = append(responses, result)
 			calls.Go(func() error {
 				call := template
@@ -125,6 +126,8 @@ func (l leader) visitRetainingForks(ctx context.Context, call *retainingCall) (*
 			ids, isKnown = l.selectRemovedObjects(ctx, fork, call)
 			if isRetaining = len(ids) > 0; isRetaining {
 				response.CopiedIDs = append(response.CopiedIDs, ids[0])
+			} else if !isKnown || call.excludesFork(fork) || call.Namespace != "" && fork.State.Lineage.RestrictedCount > 0 {
+				response.IsPartial = true
 			}
 		}
 		if isRetaining || !isKnown {

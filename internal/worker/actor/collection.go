@@ -103,7 +103,10 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		if err != nil {
 			return nil, err
 		}
-		sample = slices.Concat(request.CopiedIDs, sample)
+		// The next collection may keep only a prefix, which then has the first ids of both lists.
+		for index, id := range request.CopiedIDs {
+			sample = slices.Insert(sample, min(2*index+1, len(sample)), id)
+		}
 		work.Collection.RemovedIDs = sample[:min(len(sample), model.MaxRemovedIDs)]
 	}
 	response := newStageResponse(work)

@@ -185,7 +185,7 @@ type CollectionRequest struct {
 	// IsImmediate selects all. Otherwise only those are removed that were unreachable at MarkSeq, which is pinned or 0.
 	IsImmediate bool
 	MarkSeq     uint64
-	// CopiedIDs, which earlier collections removed and forks still have, precede the new model.CollectionChange.RemovedIDs.
+	// CopiedIDs, which earlier collections removed and forks may still have, alternate with the new model.CollectionChange.RemovedIDs.
 	CopiedIDs []object.ID `msg:",omitempty"`
 	// HasExpiredMark tells a MarkSeq of 0 that is the Seq of an expired model.GarbageMark from the absence of one.
 	HasExpiredMark bool
