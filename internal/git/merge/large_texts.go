@@ -65,9 +65,8 @@ func (m *treeMerge) selectLargeBlob(nodes [3]diff.Node) (object.ID, error) {
 		return nodes[theirs].ID, nil
 	}
 	// A chunk weighs as one line, so Git may align a moved block differently, and have no conflict there.
-	defer func(prefersOurs bool) { m.prefersOurs = prefersOurs }(m.prefersOurs)
-	m.prefersOurs = lineCount < expectedChunkCount
-	merged, conflict, err := m.mergeTexts(condensed)
+	condensedMerge := treeMerge{Workspace: m.Workspace, isCondensed: lineCount >= expectedChunkCount}
+	merged, conflict, err := condensedMerge.mergeTexts(condensed)
 	if conflict != "" || !bytes.Equal(merged, condensed[ours]) {
 		return nodes[theirs].ID, err
 	}

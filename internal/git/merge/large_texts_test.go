@@ -159,3 +159,36 @@ func TestPairSimilarFiles_limitsTheSizeOfCandidates(t *testing.T) {
 	require.True(t, err == nil || isRefusal(err), "%v", err)
 	knownbug.ExpectFailure(t, "a trial merge is refused if the candidates of a rename exceed 256 MiB", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestMergeBlobs_findsAnUndoneHunkAmongRepeatedLines(t *testing.T) {
+	t.Parallel()
+	formatRecords := func(count int, editedIndexes ...int) (content []byte) {
+		for index := range count {
+			tag := index % 3
+			if slices.Contains(editedIndexes, index) {
+				tag = index
+			}
+			content = fmt.Appendf(content, "{\nactive: %t\ntag: %d\n}\n", index*index%11 > 4, tag)
+		}
+		return content
+	}
+	for _, count := range []int{500, diff.MaxLineCount/4 + 1} {
+		baseText, theirText := formatRecords(count), formatRecords(count, count/2)
+		require.True(t, takesTheirHunk(t, [3][]byte{baseText, formatRecords(count, 10, count/2+200), theirText}), "%d records", count)
+		require.False(t, takesTheirHunk(t, [3][]byte{baseText, formatRecords(count, 10, count/2, count/2+200), theirText}), "%d records", count)
+	}
+
+	// Our side replaces 20,000 lines by others of the same 8 values, which exceeds the steps of a comparison.
+	formatDigits := func(firstLine string, seed uint64) []byte {
+		content, random := []byte(firstLine+"\nseparator\nheader\n"), rand.New(rand.NewPCG(seed, 0))
+		for range 20_000 {
+			content = fmt.Appendf(content, "%d\n", random.IntN(8))
+		}
+		return content
+	}
+	require.True(t, takesTheirHunk(t, [3][]byte{formatDigits("old", 0), formatDigits("old", 1), formatDigits("new", 0)}))
+	hasTakenHunk := takesTheirHunk(t, [3][]byte{formatDigits("old", 0), formatDigits("new", 1), formatDigits("new", 0)})
+	knownbug.ExpectFailure(t, "a trial merge cannot compare texts with over 10,000 changes among repeated lines", func(t require.TestingT) {
+		require.False(t, hasTakenHunk)
+	})
+}

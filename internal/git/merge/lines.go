@@ -34,6 +34,9 @@ func (m *treeMerge) mergeBlobs(path string, nodes [3]diff.Node) (id object.ID, c
 		contents[version] = content
 	}
 	merged, conflict, err := m.mergeTexts(contents)
+	if conflict != "" && m.prefersOurs { // The comparison exceeded its limit, so Git may take their change.
+		return nodes[theirs].ID, "", err
+	}
 	if conflict != "" || err != nil {
 		return id, conflict, err
 	}
@@ -51,8 +54,8 @@ func (m *treeMerge) mergeTexts(contents [3][]byte) (merged []byte, conflict stri
 	}
 	defer account.Uncharge(chargedBytes)
 	texts := diff.SplitTexts(contents[:]...)
-	ourHunks, oursMatchesGit, oursErr := diff.CompareHistogram(account, texts[base], texts[ours])
-	theirHunks, theirsMatchesGit, theirsErr := diff.CompareHistogram(account, texts[base], texts[theirs])
+	ourHunks, oursMatchesGit, oursErr := m.compareTexts(texts[base], texts[ours])
+	theirHunks, theirsMatchesGit, theirsErr := m.compareTexts(texts[base], texts[theirs])
 	if !oursMatchesGit || !theirsMatchesGit {
 		return nil, conflictAmbiguous, cmp.Or(oursErr, theirsErr)
 	}
@@ -73,6 +76,16 @@ func (m *treeMerge) mergeTexts(contents [3][]byte) (merged []byte, conflict stri
 		return nil, conflictAmbiguous, nil
 	}
 	return merged, "", nil
+}
+
+// compareTexts is diff.CompareHistogram. Where that finds no anchor, Git uses Myers' algorithm, which a trial merge approximates.
+func (m *treeMerge) compareTexts(oldText, newText *diff.Text) (hunks []diff.Hunk, isUsable bool, err error) {
+	hunks, isUsable, err = diff.CompareHistogram(m.store.GetAccount(), oldText, newText)
+	if isUsable || !m.prefersOurs || err != nil {
+		return hunks, isUsable, err
+	}
+	minimalHunks, err := diff.MinimizeHunks(m.store.GetAccount(), oldText, newText, hunks)
+	return minimalHunks, err == nil && !slices.Equal(minimalHunks, hunks), err
 }
 
 // hunkCursor reads the hunks of one side.
@@ -114,7 +127,7 @@ func (m *treeMerge) combineHunks(texts []*diff.Text, ourHunks, theirHunks []diff
 		switch {
 		case len(ourCursor.hunks) == len(ourPrevious.hunks):
 			merged = append(merged, theirLines...)
-		case m.prefersOurs || len(theirCursor.hunks) == len(theirPrevious.hunks) || bytes.Equal(ourLines, theirLines):
+		case m.prefersOurs && !m.isCondensed || len(theirCursor.hunks) == len(theirPrevious.hunks) || bytes.Equal(ourLines, theirLines):
 			merged = append(merged, ourLines...)
 		case m.acceptsAppliedHunks && len(theirCursor.hunks)+1 == len(theirPrevious.hunks) && hasAppliedHunk(texts, theirPrevious.hunks[0], ourLines, theirLines):
 			merged = append(merged, ourLines...)

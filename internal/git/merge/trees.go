@@ -33,6 +33,8 @@ type treeMerge struct {
 	conflicts     []model.Conflict
 	conflictBytes int
 	renames       renameCheck
+	// isCondensed is set if a line stands for a chunk of lines. prefersOurs then resolves no conflicting lines.
+	isCondensed bool
 }
 
 // MergeTrees returns the tree that has the changes from baseID to both oursID and theirsID.
