@@ -129,11 +129,16 @@ func TestUpgrade_inheritedTagsDoNotCountAgainstTheQuota(t *testing.T) {
 	parent.RunGit("tag", "--message=release", "v1")
 	parent.RunGit("push", d.node.GetRemote(parent.Name), "v1")
 	forkWithTags("team/annotated")
+	forkWithTags("team/collected")
+	d.node.Call(http.MethodPost, "/v1/repos/team/collected/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, nil)
 	restartWithCurrentBinary(d)
 
 	parent.CommitFile("b", nil)
 	_, err := parent.TryGit("push", d.node.GetRemote("team/fork"), "main")
 	knownbug.ExpectFailure(t, "tags that a fork kept under 5c1499f count against the quota if none is annotated", func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorContains(t, err, "quota exceeded")
+	_, err = parent.TryGit("push", d.node.GetRemote("team/collected"), "main")
+	knownbug.ExpectFailure(t, "tags that a fork kept under 5c1499f count against the quota once it has copied its ancestors", func(t require.TestingT) { require.NoError(t, err) })
 	require.ErrorContains(t, err, "quota exceeded")
 
 	remote := d.node.GetRemote("team/annotated")

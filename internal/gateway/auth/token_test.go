@@ -79,8 +79,13 @@ func TestAuthority_Verify_bindsANamespaceTokenToItsCluster(t *testing.T) {
 
 func TestAuthority_Verify_rejectsEditedToken(t *testing.T) {
 	authority := NewAuthority(testSecret)
+	authority.GetClusterID = func() string { return "issuer" }
 	propertytest.Check(t, func(t *rapid.T) {
-		token := rapid.SampledFrom([]string{authority.Sign(drawClaims(t)), DeriveAdminToken(testSecret)}).Draw(t, "token")
+		claims := drawClaims(t)
+		if claims.Scope == NamespaceScope && rapid.Bool().Draw(t, "is bound") {
+			claims.ClusterHash = authority.GetClusterHash()
+		}
+		token := rapid.SampledFrom([]string{authority.Sign(claims), DeriveAdminToken(testSecret)}).Draw(t, "token")
 		start := rapid.IntRange(0, len(token)).Draw(t, "start")
 		end := rapid.IntRange(start, len(token)).Draw(t, "end")
 		edited := token[:start] + rapid.StringMatching(`[ -~]{0,4}`).Draw(t, "replacement") + token[end:]

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/support/knownbug"
 )
 
 const (
@@ -142,4 +143,23 @@ func TestIndexPack_neverAdmitsUnparsableObjects(t *testing.T) {
 		_, _, err := ingest.IndexSmallPack(t.Context(), newStore(t, object.SHA1), pushed.Encode(), id)
 		require.ErrorContains(t, err, reason)
 	}
+}
+
+func TestIndexPack_restoresAnAdmittedControlFileAfterManyCommits(t *testing.T) {
+	const laterCommitCount = 30_000
+	var stored, pushed gittest.PackBuilder
+	modules := encodeTree(object.ModeFile, ".gitmodules", stored.AddObject(object.TypeBlob, []byte(unsafeGitmodules)))
+	tip := stored.AddCommitOfTree(stored.AddObject(object.TypeTree, modules))
+	store, _ := admitPack(t, newStore(t, object.SHA1), stored.Encode(), "gitmodulesUrl")
+	var later gittest.PackBuilder
+	emptyTree := later.AddObject(object.TypeTree, nil)
+	for range laterCommitCount {
+		tip = later.AddUncompressedObject(object.TypeCommit, fmt.Appendf(nil,
+			"tree %s\nparent %s\nauthor %s\ncommitter %[3]s\n\nLater\n", emptyTree, tip, "Test <test@example.com> 1800000000 +0000"))
+	}
+	store = gittest.PushPack(t, store, later.Encode())
+	pushed.AddCommitOfTree(pushed.AddObject(object.TypeTree, slices.Concat(modules, encodeTree(object.ModeFile, "other", pushed.AddObject(object.TypeBlob, nil)))), tip)
+	_, _, err := ingest.IndexSmallPack(t.Context(), store, pushed.Encode())
+	knownbug.ExpectFailure(t, "a push that restores an admitted file 30,000 commits after its deletion is refused", func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorContains(t, err, "gitmodulesUrl")
 }

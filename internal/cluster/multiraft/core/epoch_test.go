@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -335,4 +336,22 @@ func TestRecreate_keepsALeaderWhenAFormerHolderIsAdded(t *testing.T) {
 	require.True(t, addFormerHolderAfterRecreate(t, 0, 0))
 	require.True(t, addFormerHolderAfterRecreate(t, 2*model.MaxEpochIncrement, 0))
 	require.True(t, addFormerHolderAfterRecreate(t, 3*recreationEpochMargin, 3*recreationEpochMargin))
+}
+
+// The increments are random, so the test compares the extremes of many draws.
+func TestBeginEpoch_exceedsTheIncrementsOfEightExemptions(t *testing.T) {
+	const drawCount, exemptionCount = 10_000, 8
+	_, n, _, _ := startThreeVoters(t)
+	n.restartWithDisk(n.copyDisk())
+	drawIncrements := func(beginEpoch func()) (increments []model.RecoveryEpoch) {
+		for range drawCount {
+			n.log.term = 1
+			beginEpoch()
+			increments = append(increments, model.GetRecoveryEpoch(n.log.term))
+		}
+		return increments
+	}
+	exemptionIncrements, recoveryIncrements := drawIncrements(n.beginExemptionEpoch), drawIncrements(n.beginEpoch)
+	require.NotZero(t, slices.Min(exemptionIncrements))
+	require.Greater(t, slices.Min(recoveryIncrements), exemptionCount*slices.Max(exemptionIncrements))
 }
