@@ -6,4 +6,4 @@
 - **Fix:** If the copy fails a check that an admission waives, the fork shares its parent's layers, as for a large merge. A push also exempts a blob that an older ancestor has as the same control file. That permits nothing new, since a merge with that ancestor as its parent was exempt already.
 - **Cost:** A push that names a stored blob as an invalid control file searches up to 30,000 trees and commits, and 64 MiB, of older history before it is refused.
 - **Open:** Merges that cannot share, and a restoring push beyond that search. Exempting every stored blob would let any token store a harmful `.gitmodules` under another name and rename it. Exempting every merged object would let a repository token admit objects of another repository. Both cases need a stored record of admissions.
-- **Tests:** `TestIndexPack_restoresOnlyAControlFileThatAnAncestorHasAdmitted`, and `TestAdmittedObjectNeedsNoSecondAdmission`, with an expected failure for the merge.
+- **Tests:** `TestIndexPack_restoresOnlyAControlFileThatAnAncestorHasAdmitted`, and `TestAdmittedObjectNeedsNoSecondAdmission`, with an expected failure for the merge. `TestIndexPack_restoresAnAdmittedControlFileAfterManyCommits` has that for the push.

@@ -15,7 +15,7 @@ Fetching the catalog again until it matches the files need not end for a busy re
 - **Fix:** The source sends each database as it was at the exported checkpoint. The receiver keeps the catalog's stream open during its fetch. Until that closes, the source makes a hard link to a file, and records its header and size, before it updates the tables. An export waits for a running checkpoint. If a repair or a failed checkpoint had already advanced the tables, the source writes a checkpoint and fails the fetch once.
 - **Tests:** `TestFetchSnapshot_installsTheVersionsOfItsCatalog`, `TestFetchSnapshot_getsALaterCheckpointIfTheSourceHasPrunedAVersion`.
 - **Cost:** During a transfer the source keeps the old file of each rewritten database, so a collection erases it only afterwards.
-- **Remaining:** A source with under 1 GiB free keeps no old files, because that would end restore windows and stop writes. A repair still copies the newest file, but the file that it replaces was unreadable.
+- **Remaining:** A source with under 1 GiB free keeps no old files, because that would end restore windows and stop writes (`TestReadDatabaseFile_sendsTheExportedVersionFromALowDisk` is the expected failure). A repair still copies the newest file, but the file that it replaces was unreadable.
 
 ## A source that is ahead of its own log
 

@@ -5,4 +5,4 @@
   60 s after those resumed, the two still served the dropped history. Restarting both together converged, and lost no push of the recovered history.
 - **Cause:** A node asks its seeds for a map only if its report fails, and the two have a placement leader of their own.
 - **Open:** No fix was implemented. Every placement leader would have to poll its seeds, and so would also adopt the [map of a lost recovery](map-of-lost-recovery.md) without a restart.
-- **Test:** `TestForceRecover_droppedMajorityAcknowledgesNoWrite` is the expected failure for returning nodes that serve a dropped history. It does not include the removal.
+- **Test:** `TestService_adoptsTheRecoveredMapOfASeedBesideItsOwnLeader` is the expected failure. A node that leads its own shard 0 stands in for the two after the removal.

@@ -40,7 +40,7 @@ sockets on the machine, and failovers under a partition measured up to 3.8 s. It
 | **A truncated catalog table kept the node from starting.** Pebble does not mark that error as corruption. | `corrupt-catalog` | It counts as damage. Same test. |
 | **A refused revocation was applied.** A namespace token is revoked in every shard; if one was unavailable, the answer was 503. An unanswered single-shard attempt had the same flaw. | Two seeds: a token failed although every revocation so far had been refused. | 504 once any shard may have applied it. `TestRevokeToken_refusesOnlyIfNothingWasApplied` |
 | **Files outlived their replica.** A read of a destroyed replica's extent looked like damage and started a repair, which copied the extent back. Nothing collects a shard without a group. | Two files remained after everything was deleted. | Every 15 s such shards are opened, and then destroyed with the usual checks. `TestFilesOfUnassignedShardsAreRemoved` |
-| **A lagging replica reported damage.** Asked for a database at a seq that it had not applied, it answered `Corrupt`. One damaged copy and two lagging peers then counted as a loss on every replica, and a snapshot could be installed without the database. | Reading the code. No run showed it. | It answers `Unavailable`. `TestService_serveDatabase_reportsNoDamageWhileLagging` |
+| **A lagging replica reported damage.** Asked for a database at a seq that it had not applied, it answered `Corrupt`. One damaged copy and two lagging peers then counted as a loss on every replica, and a snapshot could be installed without the database. | Reading the code. No run showed it. | It answers `Unavailable`. `TestStore_serveDatabase_reportsNoDamageWhileLagging` |
 | **The chunk cache exceeded its limit.** Eviction did not count the files' block tables. | One run of 36 partitions ended 23 KB above 64 MiB. | They are counted. `TestCache_countsBlockTablesAgainstMaxBytes` |
 
 A 503 also often said only "not the serving leader", because the last retry had reached a

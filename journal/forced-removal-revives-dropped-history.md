@@ -7,7 +7,7 @@
 - **Fix:** A removal adds at most 2^14 to the epoch, and a recovery more than 2^17. The dropped history so stays below the recovered one, as it does without a removal.
   Each voter that proceeds can add an increment. Eight always fit, and 64 do on average.
 - **Rejected:** The returned nodes [cannot tell this from the loss of one node](returning-majority.md#serving-before-any-contact-cannot-be-prevented), so they cannot refuse the removal.
-- **Test:** `TestExemptVoter_onADroppedMajorityKeepsTheRecoveredHistory`.
+- **Tests:** `TestExemptVoter_onADroppedMajorityKeepsTheRecoveredHistory`, and `TestBeginEpoch_exceedsTheIncrementsOfEightExemptions` for the bounds.
 
 With separate processes, 16 repositories and 8 shards:
 

@@ -10,6 +10,7 @@
 - **Cost:** One directory sync, and one `access` call for each shard, every 0.6 s. Speed was not measured.
 - **Open:** The node stays ready, and refuses the large pushes that it would have to spool. The first test has that expected failure. Its shards lack a third copy of new extents, and count as under-replicated.
   Readiness cannot follow the check, because a fault that all nodes share would then stop the small requests too.
+- **Follow-ups:** [A handover to a full disk](failing-extent-store-yields-to-full-disk.md), [a drain that did not end](drain-of-failing-extent-store.md), and [undetected faults](undetected-extent-directory-faults.md).
 - **Rejected:** Counting failed pushes. An idle node would report no stall, so busy ones would take a shared fault for their own.
 
 ## The reverted fix
