@@ -61,11 +61,25 @@ func decodeLastVersion(content []byte) []any {
 	return nil
 }
 
-// Flush waits until the output has taken the written records. Otherwise the next process would repeat them.
+// removalTimeout keeps a hung disk from blocking Flush.
+const removalTimeout = 5 * time.Second
+
+// Flush waits until the output has taken the written records, and up to removalTimeout for the removal of their files.
+// Otherwise the next process would repeat them.
 func (l *Log) Flush() {
-	if l != nil {
-		l.queuedRecords.Lock()
-		defer l.queuedRecords.Unlock()
+	if l == nil {
+		return
+	}
+	l.queuedRecords.Lock()
+	defer l.queuedRecords.Unlock()
+	removed := make(chan struct{})
+	go func() {
+		l.files.Flush()
+		close(removed)
+	}()
+	select {
+	case <-removed:
+	case <-time.After(removalTimeout):
 	}
 }
 
