@@ -73,6 +73,7 @@ func (r *Replica) syncExtents() (failure error) {
 	for _, published := range r.extents.listUnchecked() {
 		extent := published.Extent
 		var err error
+		r.config.Extents.VerifySize(extent) // The first scan precedes the replay of the log.
 		if !r.config.Extents.Has(extent.ID) && !r.retireIfGarbage(published.Key) {
 			if err = r.config.Disk.CheckFreeBytes(diskspace.MinForWrites + extent.Size); err == nil {
 				err = r.config.Extents.PullLimited(r.ctx, extent.ID, extent)
@@ -98,7 +99,7 @@ func (r *Replica) runExtentScans() {
 	}
 }
 
-// scanExtents marks the missing extents as unchecked, and retires the files that are garbage.
+// scanExtents marks the missing extents as unchecked, retires the files that are garbage, and replaces those of a wrong size.
 func (r *Replica) scanExtents() error {
 	var scanned *catalog.Catalog
 	var openStages map[uint64]uint64
@@ -119,9 +120,12 @@ func (r *Replica) scanExtents() error {
 	for _, id := range stored {
 		unpublished[id] = true
 	}
+	var present []model.Extent
 	err = r.VisitExtents(func() bool { return r.extents.isScanned(scanned) }, func(extent catalog.PublishedExtent) {
 		if !unpublished[extent.Extent.ID] || extent.IsLost {
 			r.OnExtentChange(extent)
+		} else {
+			present = append(present, extent.Extent)
 		}
 		delete(unpublished, extent.Extent.ID)
 	})
@@ -135,8 +139,13 @@ func (r *Replica) scanExtents() error {
 		}
 	}
 	r.extents.mutex.Lock()
-	defer r.extents.mutex.Unlock()
 	r.extents.scanned = scanned
+	r.extents.mutex.Unlock()
+	for _, extent := range present { // This reads each inode, so the replica's completeness does not wait for it.
+		if r.ctx.Err() == nil {
+			r.config.Extents.VerifySize(extent)
+		}
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"iter"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/filestore"
 )
@@ -133,6 +135,30 @@ func TestScanExtents_findsMissingExtentsAndGarbageOnEveryPage(t *testing.T) {
 
 	f.applyCommand(catalog.Command{MarkLost: []catalog.ExtentKey{{Extent: missing}}})
 	require.True(t, f.store.IsComplete(f.id))
+}
+
+func TestScanExtents_findsAFileOfAnotherSize(t *testing.T) {
+	f := newExtentFixture(t)
+	stage := f.openStage()
+	installFile := func(id model.ExtentID, size int) {
+		file, err := chunkfile.NewWriter(f.config.Extents.GetTemporaryDirectory(), 0)
+		require.NoError(t, err)
+		defer file.Close()
+		_, err = file.Write(make([]byte, size))
+		require.NoError(t, errors.Join(err, file.Finish()))
+		require.NoError(t, os.Rename(file.Path(), filepath.Join(f.directory, "1", id.String())))
+	}
+	replayed, scanned := stage.NewExtentID(0), stage.NewExtentID(1)
+	installFile(replayed, 2)
+	installFile(scanned, 1)
+	f.commitChange(model.Change{AddedExtents: []model.Extent{{ID: replayed, Size: 1}, {ID: scanned, Size: 1}}}, stage.Index)
+	require.Error(t, f.syncExtents(), "no other replica has the extent")
+	require.NoError(t, f.scanExtents())
+	require.Equal(t, []model.ExtentID{replayed}, f.config.Extents.ListUnreliable(f.id))
+	installFile(scanned, 2)
+	require.NoError(t, f.scanExtents())
+	require.ElementsMatch(t, []model.ExtentID{replayed, scanned}, f.config.Extents.ListUnreliable(f.id))
+	require.False(t, f.store.IsComplete(f.id))
 }
 
 func TestSyncExtents_keepsAMissingExtentPendingAfterAnyNumberOfFailures(t *testing.T) {

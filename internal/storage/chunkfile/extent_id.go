@@ -2,6 +2,7 @@ package chunkfile
 
 import (
 	"bytes"
+	"hash/crc32"
 	"io"
 
 	"gitfleet/internal/model"
@@ -34,6 +35,12 @@ func WriteID(path string, id model.ExtentID) error {
 	defer f.Release()
 	_, err = f.file.WriteAt(encodeIDSuffix(id), f.getTrailerEnd())
 	return err
+}
+
+// MatchesFileSize reports whether a file with size bytes of content has fileSize bytes in one of the format versions.
+func MatchesFileSize(size, fileSize int64) bool {
+	suffixBytes := fileSize - GetTableEnd(size) - int64(CountChunks(size))*crc32.Size - footerBytes
+	return suffixBytes == 0 || suffixBytes == idSuffixBytes
 }
 
 // HasOtherID reports whether the file names an extent other than id. A file of format version 1 names none.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"time"
 
 	"gitfleet/internal/model"
@@ -33,12 +34,29 @@ func (s *Store) verifyExtent(ctx context.Context, id model.ExtentID) (Progress, 
 	return progress, file.Repair(ctx, 0, chunkfile.CountChunks(file.Size()))
 }
 
-// startReplacement copies an extent whose file cannot be opened from another replica.
+// VerifySize starts the replacement of a file that does not have extent.Size, which must be the published size.
+// Nothing else tells a file without an id from that of another extent.
+func (s *Store) VerifySize(extent model.Extent) {
+	if info, err := os.Stat(s.getPath(extent.ID)); err != nil || chunkfile.MatchesFileSize(extent.Size, info.Size()) {
+		return
+	}
+	file, err := chunkfile.Open(s.getPath(extent.ID), nil)
+	if err != nil {
+		return // The scrub or a read replaces an invalid file.
+	}
+	defer file.Release()
+	if file.Size() != extent.Size {
+		slog.Warn("extent file is damaged", "extent", extent.ID, "size", file.Size(), "expected_size", extent.Size)
+		s.startReplacement(extent.ID, extent.Size)
+	}
+}
+
+// startReplacement copies an extent whose file is invalid from another replica.
 // The damaged file stays until the copy is durable, since it may be the last one.
-func (s *Store) startReplacement(id model.ExtentID) {
+func (s *Store) startReplacement(id model.ExtentID, size int64) {
 	s.markUnreliable(id)
 	s.startRepair(id, func() error {
-		return s.runTransfer(s.lifetime, id, model.Extent{ID: id, Size: model.UnknownSize}, true)
+		return s.runTransfer(s.lifetime, id, model.Extent{ID: id, Size: size}, true)
 	})
 }
 

@@ -173,7 +173,7 @@ func (s *Store) openFile(id model.ExtentID, hasExisted bool) (*chunkfile.File, e
 	// chunkfile reports an invalid trailer as Unavailable, unlike a failure to open the file.
 	if status.GetCode(err) == status.Unavailable || durable.IsInodeDamage(err) || hasExisted && errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("extent file is damaged", "extent", id, "error", err)
-		s.startReplacement(id)
+		s.startReplacement(id, model.UnknownSize)
 	}
 	return nil, status.Errorf(status.Unavailable, "extent %s is not readable on node %v: %v", id, s.network.Self(), errors.Unwrap(err))
 }

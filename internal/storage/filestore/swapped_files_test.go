@@ -3,6 +3,7 @@ package filestore
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,4 +37,19 @@ func TestPull_skipsTheFileOfAnotherExtent(t *testing.T) {
 	require.True(t, pullBesideWrongFile(t, filetest.GenerateContent(len(testContent)+1), false))
 	isIntact := pullBesideWrongFile(t, make([]byte, len(testContent)), false)
 	knownbug.ExpectFailure(t, "swapped extent files of equal size from before cluster version 4 are copied", func(t require.TestingT) { require.True(t, isIntact) })
+}
+
+func TestVerifySize_replacesAFileOfAnotherSize(t *testing.T) {
+	stores := startStores(t)
+	replicateContent(t, testContent, stores[:2]...)
+	info, err := os.Stat(stores[0].getPath(testID))
+	require.NoError(t, err)
+	require.True(t, chunkfile.MatchesFileSize(testExtent.Size, info.Size()))
+	wrong, err := chunkfile.NewWriter(stores[0].GetTemporaryDirectory(), 0)
+	require.NoError(t, err)
+	defer wrong.Close()
+	require.NoError(t, wrong.Finish())
+	require.NoError(t, os.Rename(wrong.Path(), stores[0].getPath(testID)))
+	stores[0].VerifySize(testExtent)
+	require.Eventually(t, func() bool { return stores[0].Has(testID) && hasContent(stores[0], testContent) }, time.Minute, time.Millisecond)
 }
