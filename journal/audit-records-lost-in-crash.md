@@ -7,5 +7,7 @@
 - **Tests:** `TestAuditLog_recordsChangesThatCommittedBeforeTheGatewayCrashed`, `TestBlockedLogOutput_killLosesNoAuditRecords`, and those of the package.
 - **Cost:** A node used 0.24 to 0.73 ms more CPU for a fork, from 0.74 to 0.96 ms, in five pairs of runs on an overloaded machine. The system calls alone took 0.05 ms. A request waits up to 100 ms for each of its file operations.
   A crash can repeat a record, or leave an `unknown` one for a change that was not applied.
+- **Regression:** An independent model-run test froze the directory for 300 ms of every 400 ms. Five graceful stops repeated 14 records, because the exit did not wait for the removal of their files. It now waits up to 5 s, and two such runs repeated none
+  (`TestLog_Flush_waitsForTheRemovalsOfAStalledDiskUpToATimeout`). Five kills under those stalls lost up to 17 records of unanswered requests, because a request waits only 100 ms for its file. That stays, since a longer wait would let one disk stall the gateway.
 - **Open:** The files are local and not synced, and a failure to write one refuses no request, because deletions must work on a full disk. So a lost, full or hung disk, or a power failure, still loses them
   (`TestBlockedLogOutput_lostDiskLosesNoAuditRecords`). Closing that needs the record in the Raft log of a shard, which the creation of a token and the recovery commands do not use.

@@ -8,4 +8,6 @@
   An extended attribute would have needed no new format, but ordinary copies of a data directory drop it.
 - **Tests:** `TestSwappedExtentFiles_areReplacedInsteadOfServed` and `TestPull_skipsTheFileOfAnotherExtent`.
 - **Cost:** Format version 2, which has 28 more bytes, and one more open and write for each installed file.
+- **Files of another size stayed:** An independent model-run test swapped 12 packs of 5c1499f with different sizes. They were refused but never replaced, and the replica counted as complete. The extent scan and the replay of the log
+  now compare each file's size with the catalog and replace it, for one `stat` of each extent every 5 minutes. All 12 were then right 10 s after the start (`TestScanExtents_findsAFileOfAnotherSize`, `TestVerifySize_replacesAFileOfAnotherSize`).
 - **Open:** A file that was stored earlier has no id, so a swap of two with equal sizes is not detected; the second test has the expected failure. Adding the id later would only confirm the current name, and the catalog has no checksum to compare.
