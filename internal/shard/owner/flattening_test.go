@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 	_ "unsafe" // Required by go:linkname.
@@ -87,6 +88,35 @@ func TestFork_flattensItsParentAfterARunningCollection(t *testing.T) {
 func TestFork_doesNotWaitForACollectionAfterItsForkDeadline(t *testing.T) {
 	t.Parallel()
 	require.Len(t, forkDuringCollection(t, time.Now()).Ancestors, actorapi.MaxAncestors+2)
+}
+
+func TestCollectGarbage_setsTheForkDeadlineOfItsCollection(t *testing.T) {
+	t.Parallel()
+	var onProposal atomic.Pointer[func()]
+	c := newTestCluster(t, []model.NodeID{1})
+	c.retention = time.Hour
+	c.stepHook = func(kind stepKind, _ []byte) (runsStep bool, fault error) {
+		if callback := onProposal.Load(); callback != nil && kind == proposalStep {
+			(*callback)()
+		}
+		return true, nil
+	}
+	n := c.startNode(1)
+	l, target := n.waitForLeader(1), n.createTarget("a/b")
+	rewind := newPushCall(target, object.ID{}, 0)
+	rewind.Request.Updates[0].Old = n.pushCommit(target, object.ID{})
+	require.Empty(t, requireCall(n, shardapi.Push, rewind).Result)
+
+	id, start := n.getState(target).ID, time.Now()
+	var observed atomic.Pointer[runningCollection]
+	onProposal.Store(new(func() {
+		if running, found := l.shard.collections.Load(id); found {
+			observed.Store(running.(*runningCollection))
+		}
+	}))
+	requireCall(n, shardapi.CollectGarbage, &shardapi.CollectCall{Target: target, IsImmediate: true})
+	require.NotNil(t, observed.Load())
+	require.WithinRange(t, observed.Load().forkDeadline, start.Add(maxCollectionWait), time.Now().Add(maxCollectionWait))
 }
 
 // forkDuringCollection returns the lineage of a fork whose parent is due for flattening, and has a collection that ends when the fork waits for it.
