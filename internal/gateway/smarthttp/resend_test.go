@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -34,4 +35,13 @@ func TestRequest_DetectProxy_hidesOnlyTheFailureOfAPossibleCopy(t *testing.T) {
 		spoolErr := push.checkReport(&model.PushResult{UnpackError: "reason"})
 		require.Equal(t, test.isRefusalHidden, status.GetCode(spoolErr) == status.OutcomeUnknown, name)
 	}
+}
+
+func TestRequest_checkReport_keepsTheRejectionOfTheFirstTransmissionOfJGit(t *testing.T) {
+	push := Request{Operation: Push, UserAgent: "JGit/4.11.9", Authorization: "Basic Z2l0OnRva2Vu", ContentLength: model.MaxSmallPushBytes + 1}
+	push.DetectProxy()
+	require.True(t, push.IsForwarded, "JGit resends an additional Authorization header with the scheme Basic too")
+	knownbug.ExpectFailure(t, "JGit gets an unknown outcome for an exceeded quota", func(t require.TestingT) {
+		require.NoError(t, push.checkReport(&model.PushResult{UnpackError: "quota exceeded"}))
+	})
 }
