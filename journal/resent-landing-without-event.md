@@ -8,6 +8,6 @@
   A landing that repeats a rejected one is not applied if its branch was rewound after that rejection and after its own advertisement. If the row cannot be committed, the call fails as unavailable and the gateway repeats it.
 - **Not chosen:** Refusing every landing whose advertisement is unknown, if its branch was ever rewound. That would fail new landings that span a restart.
 - **Cost:** A log entry and a row for a day for each "Already landed" and each rejected landing, and a catalog read for each landing. Not measured.
-  If a failover loses the answer to a rejection behind a proxy, the client gets an unknown outcome instead of the conflict.
+  If a failover loses the answer to a rejection behind a proxy, the gateway [resolves its attempt](conflict-in-rolling-restart.md).
 - **Tests:** `TestPush_copyOfALandingWithoutAnEventKeepsARewind`, `TestPush_landingWithoutAnEventIsRecognizedByTheNextOwner` and `TestPush_landingWithoutAnEventIsNotAnsweredWithoutItsRow`.
   With real git, a resending proxy and a restart of all three nodes, 6 of 6 variants undid the rewind before the fix, and 0 of 8 after it. A deliberate repetition landed in all.

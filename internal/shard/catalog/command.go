@@ -91,7 +91,7 @@ type Command struct {
 	MarkLostLayers []LostLayer `msg:"hl,omitempty"`
 	// AddClonedTips needs cluster version 3.
 	AddClonedTips *ClonedTips `msg:"ct,omitempty"`
-	// PutIdempotencyRecord is recorded under Idempotency.
+	// PutIdempotencyRecord is recorded under Idempotency and Attempts.
 	PutIdempotencyRecord []byte `msg:"pr,omitempty"`
 	// Collect continues the search for unreadable extents that earlier commands left unfinished.
 	Collect bool `msg:"cl,omitempty"`

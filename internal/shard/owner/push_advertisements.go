@@ -99,13 +99,21 @@ func (l leader) addPushStep(command *catalog.Command, origin *pushOrigin, result
 
 // logRejectedPush keeps the next owner from giving a copy the advertisement that the push of origin consumed.
 // The rejection of a landing is definite only with its row, because its copy has no old id to compare.
-func (l leader) logRejectedPush(origin *pushOrigin, isForwarded bool) error {
+// The row's entry stores response under the attempt of call. After a failover the gateway resolves that
+// attempt, because the next owner would take a repeated call for a copy. response is nil if the rejection is an error.
+func (l leader) logRejectedPush(origin *pushOrigin, call *shardapi.PushCall, response *shardapi.WriteResponse) error {
 	step := origin.step
 	step.IsRejected = true
 	if origin.hasLanding && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
-		return l.logPushSteps([]model.PushStep{step}, []int{0})
+		command := &catalog.Command{PushSteps: []model.PushStep{step}, ForwardedLandings: []int{0}}
+		if response == nil {
+			return l.logPushSteps(command.PushSteps, command.ForwardedLandings)
+		}
+		command.PutIdempotencyRecord = response.Result
+		_, err := l.proposeAttempt(command, call.Attempt, nil)
+		return err
 	}
-	if isForwarded && origin.isLogged && origin.consumed.id != 0 {
+	if call.Request.IsForwarded && origin.isLogged && origin.consumed.id != 0 {
 		_ = l.logPushSteps([]model.PushStep{step}, nil) // The rejection is definite even if this fails.
 	}
 	return nil

@@ -131,12 +131,50 @@ func TestPush_landingWithoutAnEventIsNotAnsweredWithoutItsRow(t *testing.T) {
 	l := n.waitForLeader(1)
 	p, base := createRewoundRepository(n, "a/b")
 	tip := n.pushCommit(p.target, base)
-	for _, request := range []shardapi.PushRequest{p.newLanding(base), p.beginCommand(true, model.RefUpdate{Name: "refs/land/main", New: tip})} {
+	// The first landing has a conflict, whose attempt the gateway resolves.
+	expectedCodes := []status.Code{status.OutcomeUnknown, status.Unavailable}
+	for index, request := range []shardapi.PushRequest{p.newLanding(base), p.beginCommand(true, model.RefUpdate{Name: "refs/land/main", New: tip})} {
 		request.Target = p.target
 		failsRows.Store(true)
 		_, err := l.commitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
-		require.Equal(t, status.Unavailable, status.GetCode(err))
+		require.Equal(t, expectedCodes[index], status.GetCode(err))
 		failsRows.Store(false)
 		require.NotContains(t, p.sendPush(request), protocol.PossibleCopyReason)
+	}
+}
+
+func TestPush_conflictWithAnUnknownOutcomeIsResolvedByItsAttempt(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1})
+	var failsRows, commitsRows atomic.Bool
+	c.stepHook = func(_ stepKind, entry []byte) (runsStep bool, fault error) {
+		if command, err := catalog.DecodeCommand(entry); err == nil && len(command.ForwardedLandings) > 0 && failsRows.Swap(false) {
+			return commitsRows.Load(), status.Errorf(status.OutcomeUnknown, "injected failure of a proposal")
+		}
+		return true, nil
+	}
+	n := c.startNode(1)
+	l := n.waitForLeader(1)
+	p := gitPusher{n, n.createTarget("a/b")}
+	base := n.pushCommit(p.target, object.ID{})
+	tip := n.pushCommit(p.target, base)
+	for _, isCommitted := range []bool{true, false} {
+		p = p.withNewToken()
+		commit := newPushCall(p.target, base, 0).Request
+		call := &shardapi.PushCall{Attempt: newAttempt(), Request: p.beginCommand(true, model.RefUpdate{Name: "refs/land/main", New: commit.Updates[0].New})}
+		call.Request.Target, call.Request.Pack = p.target, commit.Pack
+		commitsRows.Store(isCommitted)
+		failsRows.Store(true)
+		_, err := l.commitPush(t.Context(), call)
+		require.Equal(t, status.OutcomeUnknown, status.GetCode(err))
+
+		resolution := n.resolveAttempt(call.Attempt)
+		require.Equal(t, !isCommitted, resolution.Aborted)
+		result := string(resolution.Result)
+		if resolution.Aborted {
+			result = p.sendPush(call.Request)
+		}
+		require.Contains(t, result, "conflict")
+		require.Equal(t, tip, n.readTip(p.target))
 	}
 }

@@ -231,7 +231,7 @@ func (l leader) finishPush(ctx context.Context, write *queuedWrite, response *sh
 		isCopy, err = l.checkRejections(ctx, request, origin, rejected)
 	}
 	if err == nil && !isCopy && len(rejected) == len(request.Updates) {
-		err = l.logRejectedPush(origin, request.IsForwarded)
+		err = l.logRejectedPush(origin, write.call, response)
 	}
 	if err == nil && !isCopy {
 		l.service.resends.pushers.recordOutcome(origin, len(rejected), len(request.Updates))
