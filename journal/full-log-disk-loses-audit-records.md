@@ -5,4 +5,4 @@
 - **Cause:** The log queue ignored every write error, so the line counted as taken and its file in `audit/` was removed.
 - **Fix:** After `ENOSPC` or `EDQUOT`, the queue repeats the rest of the line every 250 ms, so the output counts as blocked. Other errors are still ignored: a closed output would block the node for ever.
 - **Test:** `TestWriter_keepsLinesUntilAFullFileSystemHasSpace`.
-- **Cost:** That of a blocked output. With 4 MiB of queued lines the node refuses audited changes, including deletions, and it waits for space before it exits.
+- **Cost:** At first that of a blocked output, which [refused the deletions that free space](full-log-disk-refuses-deletions.md).

@@ -36,7 +36,7 @@ func newNodeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.UseCgroups = options.cgroup.value == "on"
 			options.LogOutput = logqueue.NewWriter(os.Stderr)
-			defer options.LogOutput.Flush()
+			defer options.LogOutput.FlushUnlessDiskIsFull()
 			slog.SetDefault(options.log.newLogger(options.Name, options.LogOutput))
 			if err := options.log.exportVariables(options.Name); err != nil {
 				return err

@@ -41,13 +41,25 @@ func Open(directory string, output *logqueue.Writer) *Log {
 		writer.reportError(err)
 		record := &Record{log: l, fileName: entry.Name()}
 		if attributes := decodeLastVersion(content); attributes != nil {
-			slog.Info("audit", attributes...)
-			record.discardAfterOutput()
+			if l.enqueueRecord(attributes) {
+				record.discardAfterOutput()
+			}
 		} else if err == nil {
 			record.Discard()
 		}
 	}
 	return l
+}
+
+// enqueueRecord logs attributes. It returns false if the queue may have dropped the line.
+func (l *Log) enqueueRecord(attributes []any) bool {
+	if l == nil {
+		slog.Info("audit", attributes...)
+		return true
+	}
+	droppedCount := l.output.GetDroppedCount()
+	slog.Info("audit", attributes...)
+	return l.output.GetDroppedCount() == droppedCount
 }
 
 // decodeLastVersion returns the attributes of the last complete line of content, or nil.
@@ -65,7 +77,7 @@ func decodeLastVersion(content []byte) []any {
 const removalTimeout = 5 * time.Second
 
 // Flush waits until the output has taken the written records, and up to removalTimeout for the removal of their files.
-// Otherwise the next process would repeat them.
+// Otherwise the next process would repeat them. It does not wait for space on the disk of the output.
 func (l *Log) Flush() {
 	if l == nil {
 		return
@@ -106,22 +118,28 @@ func (r *Record) Save(attributes ...any) {
 	_, _ = r.log.files.Write(slices.Concat([]byte(r.fileName+fileNameTerminator+"\n"), line))
 }
 
-// Write logs attributes.
+// Write logs attributes. If the queue drops the line, the file stays for the next process.
 func (r *Record) Write(attributes ...any) {
-	slog.Info("audit", attributes...)
-	if r.log == nil || r.log.output.IsEmpty() {
+	isQueued := r.log.enqueueRecord(attributes)
+	if r.log == nil || isQueued && r.log.output.IsEmpty() {
 		r.Discard()
 		return
 	}
 	r.Save(attributes...)
-	r.discardAfterOutput()
+	if isQueued {
+		r.discardAfterOutput()
+	}
 }
 
 func (r *Record) discardAfterOutput() {
 	r.log.queuedRecords.RLock()
 	go func() {
-		defer r.log.queuedRecords.RUnlock()
-		r.log.output.Flush()
+		if r.log.output.FlushUnlessDiskIsFull() {
+			defer r.log.queuedRecords.RUnlock()
+		} else {
+			r.log.queuedRecords.RUnlock()
+			r.log.output.Flush()
+		}
 		r.Discard()
 	}()
 }

@@ -36,6 +36,10 @@ type Writer struct {
 	queuedBytes int
 	// isBlocked is set from the timeout of a Write until the output takes a line.
 	isBlocked bool
+	// isDiskFull is set, and diskFull closed, from a write to a full file system until queue is empty.
+	isDiskFull   bool
+	diskFull     chan struct{}
+	droppedCount uint64
 }
 
 type queuedLine struct {
@@ -43,8 +47,10 @@ type queuedLine struct {
 	written chan struct{}
 }
 
-// NewWriter returns a Writer for which output is blocked while its file system is full. It ignores other errors.
-func NewWriter(output io.Writer) *Writer { return &Writer{output: output} }
+// NewWriter returns a Writer that queues lines while the file system of output is full. It ignores other errors.
+func NewWriter(output io.Writer) *Writer {
+	return &Writer{output: output, diskFull: make(chan struct{})}
+}
 
 // Write never fails. It drops line if maxQueuedBytes are waiting.
 func (w *Writer) Write(line []byte) (int, error) {
@@ -60,6 +66,7 @@ func (w *Writer) enqueueLine(line []byte) (written chan struct{}) {
 	defer w.mutex.Unlock()
 	if w.queuedBytes >= maxQueuedBytes {
 		droppedLines.Inc()
+		w.droppedCount++
 		return nil
 	}
 	written = make(chan struct{})
@@ -96,7 +103,17 @@ func (w *Writer) writeLine(data []byte) {
 			return // Another error may be permanent, and nothing could report it.
 		}
 		data = data[count:]
+		w.markDiskFull()
 		time.Sleep(retryInterval)
+	}
+}
+
+func (w *Writer) markDiskFull() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isDiskFull {
+		w.isDiskFull = true
+		close(w.diskFull)
 	}
 }
 
@@ -108,6 +125,9 @@ func (w *Writer) finishLine() (next queuedLine, exists bool) {
 	w.queuedBytes -= len(w.queue[0].data)
 	w.queue[0], w.queue, w.isBlocked = queuedLine{}, w.queue[1:], false
 	if len(w.queue) == 0 {
+		if w.isDiskFull {
+			w.isDiskFull, w.diskFull = false, make(chan struct{})
+		}
 		return queuedLine{}, false
 	}
 	return w.queue[0], true
@@ -116,14 +136,40 @@ func (w *Writer) finishLine() (next queuedLine, exists bool) {
 // Flush waits until the output has taken the lines that are queued now. It has no timeout,
 // because they can include the audit records of acknowledged changes.
 func (w *Writer) Flush() {
-	w.mutex.Lock()
-	if len(w.queue) == 0 {
-		w.mutex.Unlock()
-		return
+	if written, _ := w.getFlushChannels(); written != nil {
+		<-written
 	}
-	lastLine := w.queue[len(w.queue)-1]
-	w.mutex.Unlock()
-	<-lastLine.written
+}
+
+// FlushUnlessDiskIsFull is like Flush, but returns false instead of waiting for free space.
+func (w *Writer) FlushUnlessDiskIsFull() bool {
+	written, diskFull := w.getFlushChannels()
+	if written == nil {
+		return true
+	}
+	select {
+	case <-written:
+		return true
+	case <-diskFull:
+		return false
+	}
+}
+
+// getFlushChannels returns the channel of the last queued line and w.diskFull, or nil if the queue is empty.
+func (w *Writer) getFlushChannels() (written, diskFull chan struct{}) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.queue) == 0 {
+		return nil, nil
+	}
+	return w.queue[len(w.queue)-1].written, w.diskFull
+}
+
+// GetDroppedCount returns the number of lines that Write has dropped.
+func (w *Writer) GetDroppedCount() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.droppedCount
 }
 
 // IsEmpty reports whether the output has taken every line.
@@ -134,8 +180,9 @@ func (w *Writer) IsEmpty() bool {
 }
 
 // IsBacklogged reports whether half of the queue is in use. The other half is for the lines of running requests.
+// It is false on a full file system, because the callers would refuse the deletions that free space.
 func (w *Writer) IsBacklogged() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.queuedBytes >= maxQueuedBytes/2
+	return w.queuedBytes >= maxQueuedBytes/2 && !w.isDiskFull
 }
