@@ -2,6 +2,8 @@ package product
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -110,4 +112,46 @@ func TestCompareSelectsTheSourcesOfRenamesLikeGit(t *testing.T) {
 		require.NotEmpty(t, expected, name)
 		assert.Equal(t, expected, actual, name)
 	}
+}
+
+func TestCompareCountsEmptyFilesAndLinksAmongTheSourcesOfARename(t *testing.T) {
+	f := startFixture(t)
+	for name, createFile := range map[string]func(path string) error{
+		"team/empty": func(path string) error { return os.WriteFile(path, nil, 0o600) },
+		"team/link":  func(path string) error { return os.Symlink(formatNumberedLines(), path) },
+	} {
+		f.createWithLines(name)
+		w := f.cloneRepository(name)
+		require.NoError(t, createFile(filepath.Join(w.Directory, "a")))
+		w.RunGit("add", "a")
+		var base string
+		for index := range 4 {
+			base = w.CommitFile(fmt.Sprint("old/", index), []byte(formatNumberedLines()+fmt.Sprintln(index)))
+		}
+		w.RunGit("rm", "-r", "a", "old")
+		w.CommitFile("new", []byte(formatNumberedLines()+"new\n"))
+		w.RunGit("push")
+		var actual []string
+		for _, file := range decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+name+"/compare?head=main&base="+base, nil)).Files {
+			if file.RenamedFrom != "" {
+				actual = append(actual, file.RenamedFrom, file.Path)
+			}
+		}
+		assert.Equal(t, strings.Fields(w.RunGit("diff", "--name-status", "--diff-filter=R", base, "HEAD"))[1:], actual, name)
+	}
+}
+
+func TestCompareCountsAnEmptyFileForTheUniquenessOfABaseName(t *testing.T) {
+	f := startFixture(t)
+	f.createWithLines("team/app")
+	w := f.cloneRepository("team/app")
+	w.CommitFile("old/empty/index", []byte{})
+	w.CommitFile("old/index", []byte(formatNumberedLines()+"longer suffix\n"))
+	base := w.CommitFile("old/other", []byte(formatNumberedLines()))
+	w.RunGit("rm", "-r", "old")
+	w.CommitFile("new/index", []byte(formatNumberedLines()+"new\n"))
+	w.RunGit("push")
+	require.Equal(t, []string{"old/other", "new/index"}, strings.Fields(w.RunGit("diff", "--name-status", "--diff-filter=R", base, "HEAD"))[1:])
+	files := decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/team/app/compare?head=main&base="+base, nil)).Files
+	require.Equal(t, "old/other", files[0].RenamedFrom)
 }

@@ -34,6 +34,8 @@ type renameCandidate struct {
 	signature diff.Signature
 }
 
+func (c *renameCandidate) canBeSimilar() bool { return c.node.IsRegular() && c.size > 0 }
+
 // findRename returns the other half of change, which has an empty Path if change is not part of a rename.
 func (c *comparison) findRename(change diff.Change) (rename, error) {
 	if change.Old.Exists() && change.New.Exists() {
@@ -48,7 +50,8 @@ func (c *comparison) findRename(change diff.Change) (rename, error) {
 }
 
 // detectRenames pairs files in the order of Git: equal ones, similar ones with a unique base name, and then other similar ones.
-// If those exceed a limit, a last step still compares the files with equal base names.
+// Files that cannot be similar, such as empty ones, count for uniqueness and for ties in selectSources. If the files exceed
+// a limit, the next step omits those, and a last one still compares the files with equal base names.
 func (c *comparison) detectRenames() error {
 	deleted, added, err := c.listRenameCandidates()
 	if err != nil {
@@ -59,15 +62,19 @@ func (c *comparison) detectRenames() error {
 		name                   string
 		isRegular, isSubmodule bool
 	}
-	for _, step := range [...]struct{ needsEqualID, needsEqualName, needsUniqueName bool }{
-		{needsEqualID: true}, {needsEqualName: true, needsUniqueName: true}, {}, {needsEqualName: true},
+	for _, step := range [...]struct{ needsEqualID, needsEqualName, needsUniqueName, includesAllSources bool }{
+		{needsEqualID: true}, {needsEqualName: true, needsUniqueName: true}, {includesAllSources: true}, {}, {needsEqualName: true},
 	} {
 		groups := map[groupKey]*[2][]*renameCandidate{}
 		var pairedGroups []*[2][]*renameCandidate
 		for side, candidates := range [...][]*renameCandidate{deleted, added} {
 			for _, candidate := range candidates {
 				key := groupKey{isRegular: candidate.node.IsRegular(), isSubmodule: candidate.node.Mode == object.ModeSubmodule}
-				if c.isRenamed(candidate) || (!key.isRegular || candidate.size == 0) && !step.needsEqualID {
+				isIncluded := step.needsEqualID || candidate.canBeSimilar()
+				if step.needsUniqueName || step.includesAllSources && side == 0 {
+					key, isIncluded = groupKey{isRegular: true}, true
+				}
+				if c.isRenamed(candidate) || !isIncluded {
 					continue
 				}
 				if step.needsEqualID {
@@ -199,7 +206,7 @@ func comparePairs(a, b scoredPair) int { return cmp.Or(b.score-a.score, b.nameSc
 func selectSources(sources []*renameCandidate, target *renameCandidate) (pairs []scoredPair) {
 	for _, source := range sources {
 		pair := scoredPair{source: source, target: target}
-		if 100*min(source.size, target.size) >= diff.RenamePercent*max(source.size, target.size) {
+		if source.canBeSimilar() && target.canBeSimilar() && 100*min(source.size, target.size) >= diff.RenamePercent*max(source.size, target.size) {
 			pair.score = source.signature.MeasureScore(target.signature)
 		}
 		if path.Base(source.Path) == path.Base(target.Path) {
@@ -216,7 +223,7 @@ func selectSources(sources []*renameCandidate, target *renameCandidate) (pairs [
 
 func (c *comparison) computeSignatures(candidates []*renameCandidate) error {
 	for _, candidate := range candidates {
-		if candidate.signature.GetSize() > 0 {
+		if candidate.signature.GetSize() > 0 || !candidate.canBeSimilar() {
 			continue
 		}
 		content, _, err := c.readSmallFile(candidate.node)
