@@ -80,3 +80,23 @@ func TestRepositoryIDHeaderRejectsInvalidUse(t *testing.T) {
 	f.requireStatus(400, f.AdminToken, "POST", "/v1/repos/team/app/restore", api.RestoreRequest{}, api.RepositoryIDHeader, repository.ID)
 	f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/team/app", nil, api.RepositoryIDHeader, repository.ID)
 }
+
+func TestPurgeWithRepositoryIDEndsOnlyThatRestoreWindow(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, NodeFlags: []string{"--restore-window=1h"}})
+	const path = "/v1/repos/team/app"
+	var ids []string
+	for range 3 {
+		ids = append(ids, f.Nodes[0].CreateRepository("team/app").ID)
+		f.requireStatus(204, f.AdminToken, "DELETE", path, nil)
+	}
+	f.requireStatus(404, f.AdminToken, "DELETE", "/v1/repos/team/other?purge=true", nil, api.RepositoryIDHeader, ids[1])
+	for _, id := range []string{ids[0], ids[2]} {
+		f.requireStatus(204, f.AdminToken, "DELETE", path+"?purge=true", nil, api.RepositoryIDHeader, id)
+		f.requireStatus(404, f.AdminToken, "DELETE", path+"?purge=true", nil, api.RepositoryIDHeader, id)
+	}
+	restored := decodeJSON[api.Repository](t, f.requireStatus(200, f.AdminToken, "POST", path+"/restore", api.RestoreRequest{}))
+	require.Equal(t, ids[1], restored.ID)
+	f.requireStatus(404, f.AdminToken, "DELETE", path+"?purge=true", nil, api.RepositoryIDHeader, ids[2])
+	f.requireStatus(204, f.AdminToken, "DELETE", path+"?purge=true", nil, api.RepositoryIDHeader, ids[1])
+	f.requireStatus(404, f.AdminToken, "POST", path+"/restore", api.RestoreRequest{})
+}

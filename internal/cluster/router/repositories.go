@@ -108,7 +108,7 @@ func (r *Router) Delete(ctx context.Context, target shardapi.Target, idempotency
 
 // Purge implements shardapi.Backend.
 func (r *Router) Purge(ctx context.Context, target shardapi.Target, idempotency *model.Idempotency) error {
-	return r.DeleteWithOptions(ctx, shardapi.ChangeCall{Target: target, Idempotency: idempotency, Purges: true})
+	return r.DeleteWithOptions(ctx, shardapi.ChangeCall{Target: target, Idempotency: idempotency, Purges: true, PurgesDeletedID: !target.ID.IsZero()})
 }
 
 // DeleteWithOptions implements shardapi.Backend.

@@ -80,10 +80,19 @@ func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall)
 
 // findRestorableTarget returns the deleted repository whose restore window a purge ends, or nil.
 func findRestorableTarget(c *catalog.Catalog, call *shardapi.ChangeCall) *model.Repository {
-	if !call.Target.ID.IsZero() {
+	last := c.FindRestorable(call.Target.Name)
+	if last == nil || call.Target.ID.IsZero() {
+		return last
+	}
+	if !call.PurgesDeletedID {
 		return nil // A namespace deletion names ids, and keeps the windows of earlier deletions.
 	}
-	return c.FindRestorable(call.Target.Name)
+	for _, repository := range c.ListRestorableUpTo(last) {
+		if repository.State.ID == call.Target.ID {
+			return repository
+		}
+	}
+	return nil
 }
 
 func (l leader) restoreRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {

@@ -22,6 +22,8 @@ type ChangeCall struct {
 	Settings    model.RepoSettings
 	// Purges deletes without a restore window.
 	Purges bool `msg:",omitempty"`
+	// PurgesDeletedID lets a purge end the restore window of Target.ID, which a namespace deletion must keep.
+	PurgesDeletedID bool `msg:",omitempty"`
 	// SkipsProtected is that of catalog.Command.
 	SkipsProtected bool `msg:",omitempty"`
 	// RequiresUnwritten is that of catalog.Command. From cluster version 4, such a deletion has no restore window.

@@ -463,20 +463,24 @@ func (z *Advertisement) Msgsize() (s int) {
 func (z *ChangeCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Purges == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.SkipsProtected == false {
+	if z.PurgesDeletedID == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.RequiresUnwritten == false {
+	if z.SkipsProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.RequiresUnwritten == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -521,11 +525,16 @@ func (z *ChangeCall) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Purges)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "PurgesDeletedID"
+			o = append(o, 0xaf, 0x50, 0x75, 0x72, 0x67, 0x65, 0x73, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64, 0x49, 0x44)
+			o = msgp.AppendBool(o, z.PurgesDeletedID)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "SkipsProtected"
 			o = append(o, 0xae, 0x53, 0x6b, 0x69, 0x70, 0x73, 0x50, 0x72, 0x6f, 0x74, 0x65, 0x63, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.SkipsProtected)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "RequiresUnwritten"
 			o = append(o, 0xb1, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x73, 0x55, 0x6e, 0x77, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e)
 			o = msgp.AppendBool(o, z.RequiresUnwritten)
@@ -593,6 +602,12 @@ func (z *ChangeCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Purges")
 				return
 			}
+		case "PurgesDeletedID":
+			z.PurgesDeletedID, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PurgesDeletedID")
+				return
+			}
 		case "SkipsProtected":
 			z.SkipsProtected, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -625,7 +640,7 @@ func (z *ChangeCall) Msgsize() (s int) {
 	} else {
 		s += z.Idempotency.Msgsize()
 	}
-	s += 9 + z.Settings.Msgsize() + 7 + msgp.BoolSize + 15 + msgp.BoolSize + 18 + msgp.BoolSize
+	s += 9 + z.Settings.Msgsize() + 7 + msgp.BoolSize + 16 + msgp.BoolSize + 15 + msgp.BoolSize + 18 + msgp.BoolSize
 	return
 }
 
