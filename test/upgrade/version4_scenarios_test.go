@@ -52,7 +52,7 @@ func writeChargedRecords(d *dataSet, namespace string) {
 	}
 }
 
-// writeForwardedLanding covers table L, and key ai of an advertisement call.
+// writeForwardedLanding covers tables L and Y, and key ai of an advertisement call.
 func writeForwardedLanding(d *dataSet, namespace string) {
 	target := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/forwarded"})
 	target.CommitFile("landed", nil)
@@ -60,8 +60,9 @@ func writeForwardedLanding(d *dataSet, namespace string) {
 	remote := d.node.GetRemote(target.Name)
 	target.RunGit("-c", forwardingOption, "push", remote, "main:refs/land/main")
 
-	// These two landings have a row, but no ref event.
+	// These three landings have a row, but no ref event.
 	target.RunGit("push", remote, "main:refs/land/main")
+	target.RunGit("push", d.node.WithToken(target.Token).GetRemote(target.Name), "main:refs/land/main")
 	target.RunGit("checkout", "--detach", "main~")
 	target.CommitFile("landed", []byte("conflicting content"))
 	_, err := target.TryGit("-c", forwardingOption, "push", remote, "HEAD:refs/land/main")

@@ -84,6 +84,9 @@ func (c *Catalog) expireRows(command *Command) (expired []*model.Repository) {
 		case idempotencyRecordTable:
 			c.removeRow(expiryTable + suffix)
 			c.removeIdempotencyRecord(key)
+		case forwardedLandingTable:
+			c.removeRow(expiryTable + suffix)
+			c.removeForwardedLanding(key)
 		default:
 			c.removeRow(expiryTable + suffix)
 			c.removeRow(key)

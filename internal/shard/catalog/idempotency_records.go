@@ -35,9 +35,12 @@ func (c *Catalog) updateIdempotencyUsage(row *idempotencyRecordRow, sign int64) 
 	if row == nil || row.ChargedToken.IsZero() {
 		return
 	}
-	key := idempotencyUsageTable + string(row.ChargedToken[:])
-	usedBytes := c.GetIdempotencyUsage(row.ChargedToken) + sign*int64(idempotencyRecordOverheadBytes+len(row.Data))
-	if usedBytes > 0 {
+	c.addTokenUsage(idempotencyUsageTable, row.ChargedToken, sign*int64(idempotencyRecordOverheadBytes+len(row.Data)))
+}
+
+func (c *Catalog) addTokenUsage(table string, token model.TokenID, addedBytes int64) {
+	key := table + string(token[:])
+	if usedBytes := c.getTokenUsage(table, token) + addedBytes; usedBytes > 0 {
 		c.putRow(key, new(numberRow(usedBytes)))
 	} else {
 		c.removeRow(key)
@@ -46,7 +49,11 @@ func (c *Catalog) updateIdempotencyUsage(row *idempotencyRecordRow, sign int64) 
 
 // GetIdempotencyUsage returns the bytes of this shard's idempotency records that are charged to token.
 func (c *Catalog) GetIdempotencyUsage(token model.TokenID) int64 {
-	if usedBytes := getRow[numberRow](&c.overlay, idempotencyUsageTable+string(token[:])); usedBytes != nil {
+	return c.getTokenUsage(idempotencyUsageTable, token)
+}
+
+func (c *Catalog) getTokenUsage(table string, token model.TokenID) int64 {
+	if usedBytes := getRow[numberRow](&c.overlay, table+string(token[:])); usedBytes != nil {
 		return int64(*usedBytes)
 	}
 	return 0

@@ -10,6 +10,9 @@ import (
 // A Pusher or ForwardedLanding outlasts its last step by at least pusherRetention. Its expiry row moves once per pusherExpiryInterval.
 const pusherRetention, pusherExpiryInterval = 24 * time.Hour, time.Hour
 
+// forwardedLandingBytes covers the key, the fields and the expiry row of a ForwardedLanding.
+const forwardedLandingBytes = 128
+
 func makePusherKey(step *model.PushStep) string {
 	return pusherTable + string(step.Token[:]) + step.Name
 }
@@ -85,7 +88,20 @@ func (c *Catalog) recordForwardedLanding(step *model.PushStep, now int64) {
 			landing = *previous
 		}
 		landing.ExpiresAt = previous.ExpiresAt
+	} else if step.Token.Shard() != model.SystemShard { // No quota bounds the repositories of the admin token or a namespace token either.
+		c.addTokenUsage(landingUsageTable, step.Token, forwardedLandingBytes)
 	}
 	landing.ExpiresAt = c.extendPusherExpiry(key, landing.ExpiresAt, now)
 	c.putRow(key, &landing)
+}
+
+func (c *Catalog) removeForwardedLanding(key string) {
+	token := model.TokenID([]byte(key[len(forwardedLandingTable)+len(model.RepoID{}):]))
+	c.addTokenUsage(landingUsageTable, token, -forwardedLandingBytes)
+	c.removeRow(key)
+}
+
+// GetLandingUsage returns the bytes of the ForwardedLanding rows of token, or 0 unless it is a repository token.
+func (c *Catalog) GetLandingUsage(token model.TokenID) int64 {
+	return c.getTokenUsage(landingUsageTable, token)
 }

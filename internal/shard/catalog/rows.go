@@ -45,6 +45,7 @@ const (
 	expiryTable            = "x" // time, key of the expiring row -> numberRow (unused)
 	tombstoneTable         = "z" // repository id -> Tombstone
 	idempotencyUsageTable  = "y" // token id -> numberRow (bytes of the idempotency records that are charged to it)
+	landingUsageTable      = "Y" // repository token id -> numberRow (bytes of its rows in forwardedLandingTable)
 )
 
 type numberRow uint64

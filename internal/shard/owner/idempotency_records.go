@@ -58,11 +58,7 @@ func (l leader) checkIdempotencyLimit(c *catalog.Catalog, target *shardapi.Targe
 	if idempotency == nil {
 		return nil
 	}
-	maxBytes := l.service.config.MaxRepositoryBytes
-	if repository := c.FindRepository(target.Name); repository != nil {
-		maxBytes = cmp.Or(repository.MaxBytes, maxBytes)
-	}
-	usedBytes, limitBytes := c.GetIdempotencyUsage(target.TokenID), min(max(maxBytes, minIdempotencyLimitBytes), maxIdempotencyLimitBytes)
+	usedBytes, limitBytes := c.GetIdempotencyUsage(target.TokenID), l.computeRecordLimit(c.FindRepository(target.Name))
 	if usedBytes < limitBytes {
 		return nil
 	}
@@ -71,4 +67,13 @@ func (l leader) checkIdempotencyLimit(c *catalog.Catalog, target *shardapi.Targe
 	}
 	return status.Errorf(status.LimitExceeded,
 		"the idempotency records of token %s take %d bytes, and its limit is %d; they expire after 24 hours: use another token until then", target.TokenID, usedBytes, limitBytes)
+}
+
+// computeRecordLimit returns the bytes that a token of repository, which may be nil, can use for idempotency records, and again for landing rows.
+func (l leader) computeRecordLimit(repository *model.Repository) int64 {
+	maxBytes := l.service.config.MaxRepositoryBytes
+	if repository != nil {
+		maxBytes = cmp.Or(repository.MaxBytes, maxBytes)
+	}
+	return min(max(maxBytes, minIdempotencyLimitBytes), maxIdempotencyLimitBytes)
 }

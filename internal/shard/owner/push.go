@@ -35,7 +35,7 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		if err := l.checkPushAllowed(repository, diskspace.MinForWrites); err != nil {
 			return err
 		}
-		return cmp.Or(c.AdmitAttempt(call.Attempt), l.checkIdempotencyLimit(c, &request.Target, request.Idempotency))
+		return cmp.Or(c.AdmitAttempt(call.Attempt), l.checkIdempotencyLimit(c, &request.Target, request.Idempotency), l.checkLandingLimit(c, repository, request))
 	}
 	if err := l.admitWrite(ctx, admit); err != nil {
 		return nil, err
