@@ -6,5 +6,5 @@
 - **Fix:** The entry of the row also stores the response under the call's attempt. The gateway resolves the attempt as for any write: it gets the conflict, or the
   attempt is aborted and has no row. The recognition of copies is unchanged. Now 0 of 39,155 fail in 24 restarts.
 - **Cost:** The entry contains the response. If the attempt cannot be resolved, the client gets 504 instead of 503.
-- **Not covered:** A rejection that the owner returns as an error, such as an exceeded quota, has no response to store, so its call is still repeated.
+- **Not covered:** A rejection that the owner returns as an error, such as an exceeded quota, has no response to store, so its call is still repeated. `TestPush_repeatedCallOfALandingAboveTheQuotaIsRefusedByTheNextOwner` is its expected failure.
 - **Tests:** `TestPush_conflictWithAnUnknownOutcomeIsResolvedByItsAttempt`. `TestPush_landingWithoutAnEventIsNotAnsweredWithoutItsRow` now expects an unknown outcome for its conflict.

@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -177,4 +178,27 @@ func TestPush_conflictWithAnUnknownOutcomeIsResolvedByItsAttempt(t *testing.T) {
 		require.Contains(t, result, "conflict")
 		require.Equal(t, tip, n.readTip(p.target))
 	}
+}
+
+// The gateway repeats a call whose answer a failover has lost, unless its attempt has a result.
+func TestPush_repeatedCallOfALandingAboveTheQuotaIsRefusedByTheNextOwner(t *testing.T) {
+	t.Parallel()
+	owner, follower := startTwoReplicas(t)
+	p := gitPusher{owner, owner.createTarget("a/b")}
+	base := owner.pushCommit(p.target, object.ID{})
+	update := &catalog.Update{Repo: owner.getState(p.target).ID, Settings: model.RepoSettings{MaxBytes: new(int64(1))}}
+	requireCommand(t, owner.waitForLeader(1), catalog.Command{Update: update})
+	p = p.withNewToken()
+	commit := newPushCall(p.target, base, 0).Request
+	request := p.beginCommand(true, model.RefUpdate{Name: "refs/land/main", New: commit.Updates[0].New})
+	request.Target, request.Pack = p.target, commit.Pack
+	_, err := owner.waitForLeader(1).commitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
+	require.Equal(t, status.LimitExceeded, status.GetCode(err))
+
+	follower.takeLeadership(owner)
+	_, err = follower.waitForLeader(1).commitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
+	require.Equal(t, base, follower.readTip(p.target))
+	knownbug.ExpectFailure(t, "a landing above the quota gets an unknown outcome in a failover", func(t require.TestingT) {
+		require.Equal(t, status.LimitExceeded, status.GetCode(err))
+	})
 }
