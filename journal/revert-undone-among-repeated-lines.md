@@ -6,4 +6,5 @@
 - **Fix:** The trial uses Myers' algorithm too. If that exceeds its steps, the change counts as restored in a text of any size. The trial agreed with Git 2.39.5 on all 1,402 clean merges of generated repetitive texts.
 - **Cost:** Where Git applies the landed change a second time, to another of the equal records, the merge is now refused. That happened in 10 of 691 clean merges without a revert.
 - **Open:** A merge is refused without a revert if one side has over about 10,000 changes among repeated lines. An undone revert is worse than a refusal.
+- **Regression:** The two algorithms can [align repeated lines differently](repeated-lines-aligned-differently.md).
 - **Test:** `TestMergeBlobs_findsAnUndoneHunkAmongRepeatedLines`, which has the expected failure.

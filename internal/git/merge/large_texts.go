@@ -65,7 +65,7 @@ func (m *treeMerge) selectLargeBlob(nodes [3]diff.Node) (object.ID, error) {
 		return nodes[theirs].ID, nil
 	}
 	// A chunk weighs as one line, so Git may align a moved block differently, and have no conflict there.
-	condensedMerge := treeMerge{Workspace: m.Workspace, isCondensed: lineCount >= expectedChunkCount}
+	condensedMerge := treeMerge{Workspace: m.Workspace, isLargeText: true, isCondensed: lineCount >= expectedChunkCount}
 	merged, conflict, err := condensedMerge.mergeTexts(condensed)
 	if conflict != "" || !bytes.Equal(merged, condensed[ours]) {
 		return nodes[theirs].ID, err

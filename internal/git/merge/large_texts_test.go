@@ -192,3 +192,35 @@ func TestMergeBlobs_findsAnUndoneHunkAmongRepeatedLines(t *testing.T) {
 		require.False(t, hasTakenHunk)
 	})
 }
+
+// generateBinaryDigitTexts returns texts of the lines 0 and 1, padded to lineBytes. Their side inserts one line, and ours has 100 other edits.
+func generateBinaryDigitTexts(seed uint64, lineBytes int) (contents [3][]byte) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	for index := range 500 {
+		line := fmt.Appendf(nil, "%*d\n", lineBytes-1, random.IntN(2))
+		contents[base], contents[theirs] = append(contents[base], line...), append(contents[theirs], line...)
+		if index == 250 {
+			contents[theirs] = append(contents[theirs], "LANDED\n"...)
+		}
+		if index%5 != 0 {
+			contents[ours] = append(contents[ours], line...)
+			continue
+		}
+		for range random.IntN(3) {
+			contents[ours] = fmt.Appendf(contents[ours], "%*d\n", lineBytes-1, random.IntN(2))
+		}
+	}
+	return contents
+}
+
+// With each seed, `git merge` is clean and restores their line, while the hunks of the trial merge conflict.
+func TestMergeBlobs_findsAnUndoneHunkThatGitAlignsDifferently(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{43, 60, 72} {
+		require.True(t, takesTheirHunk(t, generateBinaryDigitTexts(seed, diff.MaxTextBytes/400)), "seed %d", seed)
+		hasTakenHunk := takesTheirHunk(t, generateBinaryDigitTexts(seed, 2))
+		knownbug.ExpectFailure(t, "a trial merge misses an undone hunk of a small text whose repeated lines Git aligns differently", func(t require.TestingT) {
+			require.True(t, hasTakenHunk)
+		})
+	}
+}

@@ -84,6 +84,7 @@ func (m *treeMerge) compareTexts(oldText, newText *diff.Text) (hunks []diff.Hunk
 	if isUsable || !m.prefersOurs || err != nil {
 		return hunks, isUsable, err
 	}
+	m.hasMyersHunks = true
 	minimalHunks, err := diff.MinimizeHunks(m.store.GetAccount(), oldText, newText, hunks)
 	return minimalHunks, err == nil && !slices.Equal(minimalHunks, hunks), err
 }
@@ -109,6 +110,7 @@ func (c *hunkCursor) consumeHunk(end *int) bool {
 // conflict unless they give the same lines, or m.prefersOurs or m.acceptsAppliedHunks selects ours.
 func (m *treeMerge) combineHunks(texts []*diff.Text, ourHunks, theirHunks []diff.Hunk) (merged []byte, isClean bool) {
 	ourCursor, theirCursor := hunkCursor{hunks: ourHunks}, hunkCursor{hunks: theirHunks}
+	resolvesConflicts := m.prefersOurs && !m.isCondensed && (!m.isLargeText || !m.hasMyersHunks)
 	end := 0
 	for len(ourCursor.hunks)+len(theirCursor.hunks) > 0 {
 		start := texts[base].Len()
@@ -127,7 +129,7 @@ func (m *treeMerge) combineHunks(texts []*diff.Text, ourHunks, theirHunks []diff
 		switch {
 		case len(ourCursor.hunks) == len(ourPrevious.hunks):
 			merged = append(merged, theirLines...)
-		case m.prefersOurs && !m.isCondensed || len(theirCursor.hunks) == len(theirPrevious.hunks) || bytes.Equal(ourLines, theirLines):
+		case resolvesConflicts || len(theirCursor.hunks) == len(theirPrevious.hunks) || bytes.Equal(ourLines, theirLines):
 			merged = append(merged, ourLines...)
 		case m.acceptsAppliedHunks && len(theirCursor.hunks)+1 == len(theirPrevious.hunks) && hasAppliedHunk(texts, theirPrevious.hunks[0], ourLines, theirLines):
 			merged = append(merged, ourLines...)

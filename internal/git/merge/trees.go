@@ -35,6 +35,8 @@ type treeMerge struct {
 	renames       renameCheck
 	// isCondensed is set if a line stands for a chunk of lines. prefersOurs then resolves no conflicting lines.
 	isCondensed bool
+	// isLargeText and hasMyersHunks together have the same effect, because Git may align repeated lines without a conflict.
+	isLargeText, hasMyersHunks bool
 }
 
 // MergeTrees returns the tree that has the changes from baseID to both oursID and theirsID.
