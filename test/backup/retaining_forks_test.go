@@ -217,6 +217,50 @@ func TestPrune_keepsTheSampleOfAForkThatANamespaceTokenCannotSearch(t *testing.T
 	require.Equal(t, []string{"other/child"}, f.pruneNow("team/base").RetainingForkNames)
 }
 
+func TestPrune_samplesItsOwnObjectsDespiteAnUnwrittenForkInAnotherNamespace(t *testing.T) {
+	t.Parallel()
+	for _, isWritten := range []bool{false, true} {
+		f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+		f.Nodes[0].CreateRepository("team/base")
+		firstCommit := f.pushFile(tree, "team/base", inlineBytes)
+		f.forkRepository("team/base", api.ForkRequest{Name: "team/child"})
+		f.forkRepository("team/base", api.ForkRequest{Name: "other/child"})
+		if isWritten {
+			f.pushFile(tree, "other/child", inlineBytes)
+			tree.RunGit("reset", "--hard", firstCommit)
+		}
+		token, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
+		require.NoError(t, err)
+		var result api.GarbageCollection
+		pruneNewCommits := func() {
+			tree.RunGit("reset", "--hard", firstCommit)
+			tree.RunGit("push", "--force", f.getRemote("team/base"), "HEAD:main")
+			f.Nodes[0].WithToken(token.Token).Call(http.MethodPost, "/v1/repos/team/base/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, &result)
+		}
+		f.pushFullSample(tree, "team/base")
+		pruneNewCommits()
+
+		// The copied file follows half a sample of other files.
+		for index := range model.MaxRemovedIDs / 2 {
+			require.NoError(t, os.WriteFile(filepath.Join(tree.Directory, fmt.Sprint("later-", index)), fmt.Append(nil, "later", index), 0o600))
+		}
+		tree.RunGit("add", ".")
+		f.pushFile(tree, "team/base", inlineBytes)
+		for _, name := range []string{"team/base", "team/child"} {
+			tree.CommitFile("secret", []byte("secret"))
+			tree.RunGit("push", f.getRemote(name), "HEAD:main")
+			tree.RunGit("reset", "--hard", firstCommit)
+		}
+		pruneNewCommits()
+		checkCount := func(t require.TestingT) { require.EqualValues(t, 1, result.RetainingForks) }
+		if isWritten {
+			knownbug.ExpectFailure(t, "a prune that cannot search a written fork samples only 128 of its own objects", checkCount)
+		} else {
+			checkCount(t)
+		}
+	}
+}
+
 // pushFullSample pushes as many files as model.Repository.RemovedIDs holds.
 func (f *fixture) pushFullSample(tree *testcluster.WorkTree, name string) {
 	for index := range model.MaxRemovedIDs {

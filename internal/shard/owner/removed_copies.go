@@ -52,16 +52,18 @@ func (call *retainingCall) excludesFork(fork *model.Repository) bool {
 	return call.Namespace != "" && model.GetNamespace(fork.Name) != call.Namespace
 }
 
+// mayHaveCopies is false if the record of fork has no lineage yet, or if fork has only the version that it pins.
+func (call *retainingCall) mayHaveCopies(fork *model.Repository) bool {
+	if fork.Phase == model.PendingFork || fork.Phase == model.Importing {
+		return false
+	}
+	return fork.State.Seq != 0 || fork.ParentID != call.Ancestor || fork.Origin != nil
+}
+
 // selectRemovedObjects returns those of call.RemovedIDs that fork serves, or else those of call.UnstoredIDs that it stores.
 func (l leader) selectRemovedObjects(ctx context.Context, fork *model.Repository, call *retainingCall) (ids []object.ID, isKnown bool) {
-	if call.excludesFork(fork) {
+	if call.excludesFork(fork) || !call.mayHaveCopies(fork) {
 		return nil, true
-	}
-	if fork.Phase == model.PendingFork || fork.Phase == model.Importing {
-		return nil, true // The record has no lineage yet.
-	}
-	if fork.State.Seq == 0 && fork.ParentID == call.Ancestor && fork.Origin == nil {
-		return nil, true // It has only the version that it pins.
 	}
 	ids, err := l.selectPresentObjects(ctx, fork, call.RemovedIDs, false)
 	if err == nil && len(ids) == 0 && len(call.UnstoredIDs) > 0 && fork.State.Lineage.RestrictedCount > 0 {

@@ -127,7 +127,7 @@ func (l leader) visitRetainingForks(ctx context.Context, call *retainingCall) (*
 			if isRetaining = len(ids) > 0; isRetaining {
 				response.CopiedIDs = append(response.CopiedIDs, ids[0])
 			} else if !isKnown || call.excludesFork(fork) || call.Namespace != "" && fork.State.Lineage.RestrictedCount > 0 {
-				response.IsPartial = true
+				response.IsPartial = response.IsPartial || call.mayHaveCopies(fork)
 			}
 		}
 		if isRetaining || !isKnown {
