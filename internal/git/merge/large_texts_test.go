@@ -3,6 +3,7 @@ package merge
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -223,4 +224,37 @@ func TestMergeBlobs_findsAnUndoneHunkThatGitAlignsDifferently(t *testing.T) {
 			require.True(t, hasTakenHunk)
 		})
 	}
+}
+
+func TestCompareTexts_sharesItsStepLimitAmongTheFilesOfATrialMerge(t *testing.T) {
+	t.Parallel()
+	m := treeMerge{Workspace: NewWorkspace(t.Context(), gittest.NewStore(t, object.SHA1, 1<<20))}
+	m.prefersOurs = true
+	contents := generateBinaryDigitTexts(0, 2)
+	isComparable := func() bool {
+		texts := diff.SplitTexts(contents[base], contents[ours])
+		_, isUsable, err := m.compareTexts(texts[0], texts[1])
+		require.NoError(t, err)
+		return isUsable
+	}
+	// The estimates of these comparisons exceed the limit, but their steps do not.
+	for range 200 {
+		require.True(t, isComparable())
+	}
+	require.Positive(t, m.myersStepCount)
+	m.myersStepCount = math.MaxInt32
+	require.False(t, isComparable())
+}
+
+func TestMergeTexts_findsTheRemovalOfARestoredHunkAmongRepeatedLines(t *testing.T) {
+	t.Parallel()
+	m := treeMerge{Workspace: NewWorkspace(t.Context(), gittest.NewStore(t, object.SHA1, 1<<20))}
+	m.acceptsAppliedHunks = true
+	contents := generateBinaryDigitTexts(0, 2)
+	upstreamText, restoredText := contents[base], contents[theirs]
+	// The author has removed the restored line, and has inserted a line at each end.
+	authorText := slices.Concat([]byte("first\n"), upstreamText, []byte("last\n"))
+	_, conflict, err := m.mergeTexts([3][]byte{restoredText, authorText, upstreamText})
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "the removal of a restored change is not recognized among repeated lines", func(t require.TestingT) { require.Empty(t, conflict) })
 }

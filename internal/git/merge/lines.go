@@ -85,7 +85,7 @@ func (m *treeMerge) compareTexts(oldText, newText *diff.Text) (hunks []diff.Hunk
 		return hunks, isUsable, err
 	}
 	m.hasMyersHunks = true
-	minimalHunks, err := diff.MinimizeHunks(m.store.GetAccount(), oldText, newText, hunks)
+	minimalHunks, err := diff.MinimizeHunksWithSharedLimit(m.store.GetAccount(), oldText, newText, hunks, &m.myersStepCount)
 	return minimalHunks, err == nil && !slices.Equal(minimalHunks, hunks), err
 }
 

@@ -63,6 +63,8 @@ type Workspace struct {
 	localTree object.ID
 	// acceptsAppliedHunks resolves conflicting lines to our version if that has their hunks. The result must not be stored either.
 	acceptsAppliedHunks bool
+	// myersStepCount is the sum of the steps of compareTexts, whose limit bounds the duration of a trial merge of many files.
+	myersStepCount int
 	// identityReadCount is the number of calls of readIdentity.
 	identityReadCount int
 
