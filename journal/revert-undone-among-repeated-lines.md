@@ -5,6 +5,6 @@
 - **Cause:** If a region has only frequent lines, Git's histogram algorithm falls back to that of Myers. The [trial merge](merged-original.md) gave up. It kept the branch's version of a small text, and counted the change of a large one as restored.
 - **Fix:** The trial uses Myers' algorithm too. If that exceeds its steps, the change counts as restored in a text of any size. The trial agreed with Git 2.39.5 on all 1,402 clean merges of generated repetitive texts.
 - **Cost:** Where Git applies the landed change a second time, to another of the equal records, the merge is now refused. That happened in 10 of 691 clean merges without a revert.
-- **Open:** A merge is refused without a revert if one side has over about 10,000 changes among repeated lines. An undone revert is worse than a refusal.
+- **Open:** A merge is refused without a revert if over about 10,000 lines [changed among repeated lines](repeated-lines-refusals.md). An undone revert is worse than a refusal.
 - **Regression:** The two algorithms can [align repeated lines differently](repeated-lines-aligned-differently.md).
 - **Test:** `TestMergeBlobs_findsAnUndoneHunkAmongRepeatedLines`, which has the expected failure.
