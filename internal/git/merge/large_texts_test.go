@@ -258,3 +258,16 @@ func TestMergeTexts_findsTheRemovalOfARestoredHunkAmongRepeatedLines(t *testing.
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, "the removal of a restored change is not recognized among repeated lines", func(t require.TestingT) { require.Empty(t, conflict) })
 }
+
+// generateRetainedInsertion returns the texts of generateBinaryDigitTexts, but both sides also insert the same digits at one position.
+func generateRetainedInsertion(seed uint64) [3][]byte {
+	head, tail, insertion := generateBinaryDigitTexts(seed, 2), generateBinaryDigitTexts(seed+1, 2), []byte("0\n1\n")
+	return [3][]byte{slices.Concat(head[base], tail[base]), slices.Concat(head[ours], insertion, tail[ours]), slices.Concat(head[base], insertion, tail[base])}
+}
+
+// With this seed, `git merge -X ours` leaves our text unchanged.
+func TestMergeBlobs_takesNoRetainedHunkThatGitAlignsDifferently(t *testing.T) {
+	t.Parallel()
+	hasTakenHunk := takesTheirHunk(t, generateRetainedInsertion(123))
+	knownbug.ExpectFailure(t, "a trial merge takes a hunk among repeated lines that Git does not take", func(t require.TestingT) { require.False(t, hasTakenHunk) })
+}
