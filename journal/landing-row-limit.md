@@ -5,5 +5,5 @@
 - **Cause:** Each such landing adds a row to table `L` for a day, and nothing counted these rows.
 - **Fix:** As for [idempotency records](idempotency-record-limit.md), the catalog keeps a total for each repository token, and the owner refuses a landing that has no row yet at the same limit. No row is evicted, so copies are still recognized.
   The total is separate, so that idempotency records never stop a `git push`. The same load was refused after 131,086 landings, also after a restart of all nodes. A plain push and the admin token's landing succeeded.
-- **Cost:** A row for each token. At the limit, a token cannot land with `git push` until rows expire. Behind a proxy that refusal is an unknown outcome, because no row keeps another copy from being applied.
+- **Cost:** A row for each token. At the limit, a token cannot land with `git push` or the REST API, nor merge until rows expire. Behind a proxy that refusal is an unknown outcome, because no row keeps another copy from being applied.
 - **Tests:** `TestPush_landingRowsOfARepositoryTokenAreLimited` and `TestCatalog_GetLandingUsage_countsEachRetainedRowOfARepositoryToken`.
