@@ -2,6 +2,21 @@
 
 [Testing](../docs/testing.md) describes the fault harness and the simulation.
 
+## The check on d36c303
+
+The runs shared one machine with 32 cores, whose load average was between 12 and 70.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| The harness, seed 4101, all 56 kinds of fault | 542,796 operations | Passed |
+| The simulation | 5,000 histories | Passed |
+| Three histories of 240 s on three and five nodes, with the load and checker of an independent model-run test | 186,132 operations | No violation |
+
+That checker is not part of the project. Its search for an order of creations and deletions stopped at its limit for three names. It tolerates a 500 after an injected
+disk error, and unknown outcomes if a branch is rewound or a repository is replaced during a push.
+
+Seed 4101 had also passed on 16b266a, with 977,696 operations, and 5,000 simulated histories on 1fc7e55.
+
 ## The check on fffb84b to 2922d62
 
 Up to five runs shared eight cores of a machine whose load average was between 30 and 120. Every fault was injected.
