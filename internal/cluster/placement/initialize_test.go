@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/model"
@@ -55,6 +56,12 @@ func newTestContext(t *testing.T, timeout time.Duration) context.Context {
 	return ctx
 }
 
+// stopAnnouncements ends the loops of s. They would spread its map, and so complete an interrupted creation at an unknown time.
+func stopAnnouncements(t *testing.T, s *Service) {
+	require.Eventually(t, s.hasSynced.Load, time.Minute, time.Millisecond)
+	require.NoError(t, s.Close())
+}
+
 func TestClient_Initialize_continuesWithoutAbsentNode(t *testing.T) {
 	t.Parallel()
 	services, client := startEmptyNodes(t, 5, true)
@@ -94,6 +101,7 @@ func TestClient_Initialize_resumesInterruptedCreation(t *testing.T) {
 	require.NoError(t, err)
 	prepared, err := client.prepareCluster(ctx, 4)
 	require.NoError(t, err)
+	stopAnnouncements(t, services[2])
 	require.NoError(t, services[2].activatePreparedMap(prepared.ClusterID))
 
 	resumed, err := client.Initialize(ctx, 8)
@@ -104,10 +112,13 @@ func TestClient_Initialize_resumesInterruptedCreation(t *testing.T) {
 	require.ErrorIs(t, err, ErrInitialized)
 }
 
+func findArbiter(services []*Service) *Service {
+	return slices.MinFunc(services, func(a, b *Service) int { return cmp.Compare(a.self, b.self) })
+}
+
 // omitArbiter returns a client of services without the node with the lowest id.
 func omitArbiter(services []*Service, client *Client) *Client {
-	arbiter := slices.MinFunc(services, func(a, b *Service) int { return cmp.Compare(a.self, b.self) })
-	isArbiter := func(address string) bool { return address == arbiter.Identity.Address }
+	isArbiter := func(address string) bool { return address == findArbiter(services).Identity.Address }
 	return &Client{network: client.network, addresses: slices.DeleteFunc(slices.Clone(client.addresses), isArbiter)}
 }
 
@@ -120,6 +131,7 @@ func TestClient_Initialize_createsOneClusterIfConcurrentCallsOmitDifferentNodes(
 	_, err = omitArbiter(services, delayed).Initialize(ctx, 1)
 	require.ErrorContains(t, err, "another init may have created cluster "+prepared.ClusterID)
 
+	stopAnnouncements(t, findArbiter(services))
 	require.NoError(t, delayed.activateArbiter(ctx, prepared))
 	_, err = delayed.Initialize(ctx, 1)
 	require.NoError(t, err)
@@ -138,6 +150,32 @@ func TestClient_Initialize_isSupersededByACallWithAnotherArbiter(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, partial.activateArbiter(ctx, superseded), "is used by another init")
 	require.NoError(t, complete.activateArbiter(ctx, prepared))
+}
+
+func TestService_DescribeNode_isConsistentDuringActivation(t *testing.T) {
+	const nodeCount, readerCount = 10, 32
+	for index := range nodeCount {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			services, client := startEmptyNodes(t, 1, false)
+			prepared, err := client.prepareCluster(t.Context(), 1)
+			require.NoError(t, err)
+			var readers errgroup.Group
+			for range readerCount {
+				readers.Go(func() error {
+					described := services[0].describeNode()
+					for !described.isMember() && t.Context().Err() == nil {
+						described = services[0].describeNode()
+					}
+					if described.CallerInfo.ClusterID != prepared.ClusterID || described.ShardCount != 2 {
+						return fmt.Errorf("got cluster %q, %d shards and %d replicas", described.CallerInfo.ClusterID, described.ShardCount, len(described.Replicas))
+					}
+					return nil
+				})
+			}
+			require.NoError(t, services[0].activatePreparedMap(prepared.ClusterID))
+			require.NoError(t, readers.Wait())
+		})
+	}
 }
 
 func TestFindInterruptedCreation_ignoresUnreadyNodeOfServingCluster(t *testing.T) {

@@ -199,6 +199,9 @@ func (s *Service) describeNode() *description {
 		replica.HasAllExtents = s.hasAllExtents(shard)
 		described.Replicas = append(described.Replicas, replica)
 	}
+	if s.getMap().ClusterID != view.ClusterID { // The first map has arrived, so the fields can contradict each other.
+		return s.describeNode()
+	}
 	return described
 }
 

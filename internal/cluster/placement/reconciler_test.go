@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -49,6 +50,8 @@ func startService(t *testing.T, name string, seeds ...string) *Service {
 		require.NoError(t, s.Close())
 		require.NoError(t, host.Close())
 		network.Close()
+		// Close does not wait for handlers, so one can create a file during the removal, which TempDir attempts only once.
+		require.Eventually(t, func() bool { return os.RemoveAll(dataDirectory) == nil }, time.Minute, time.Millisecond)
 	})
 	return s
 }
