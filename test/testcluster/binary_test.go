@@ -1,0 +1,28 @@
+package testcluster
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// .ci/run runs these tests first, so that no cluster waits for a build or runs beside one.
+
+func TestGetExecutable_buildsThisCheckout(t *testing.T) {
+	t.Parallel()
+	requireVersionOutput(t, GetExecutable(t))
+}
+
+func TestGetReleasedExecutable_buildsEachRelease(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{FirstRelease, LatestRelease, Version3Release} {
+		requireVersionOutput(t, GetReleasedExecutable(t, release))
+	}
+}
+
+func requireVersionOutput(t *testing.T, executable string) {
+	output, err := exec.Command(executable, "--version").CombinedOutput()
+	require.NoError(t, err, "%s --version: %s", executable, output)
+	require.Contains(t, string(output), "gitfleet version ")
+}
