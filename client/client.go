@@ -34,7 +34,8 @@ type Config struct {
 	// URLs lists base URLs of nodes or load balancers. The client moves to the next after a failure.
 	URLs  []string
 	Token string
-	// RetryTimeout is the time after which a call starts no further attempt, except on an untried URL after a timeout.
+	// RetryTimeout is the time after which a call starts no further attempt, except on untried URLs:
+	// all of them after a timeout, and up to three in total after another transient failure that took 5 s.
 	RetryTimeout time.Duration
 	// HTTPClient is optional. Its Timeout must be 0 if ref feeds or archives are streamed.
 	// Its CheckRedirect is ignored: a redirect is an error.

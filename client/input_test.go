@@ -55,6 +55,35 @@ func TestClient_triesEachURLAfterATimeout(t *testing.T) {
 	})
 }
 
+func TestClient_triesThreeURLsAfterASlowFailure(t *testing.T) {
+	urls := []string{"http://first", "http://second", "http://third", "http://fourth"}
+	for _, test := range []struct {
+		name                    string
+		retryTimeout, duration  time.Duration
+		statusCode              int
+		urlCount, expectedCount int
+	}{
+		{"refusal", 10 * time.Second, 10 * time.Second, http.StatusServiceUnavailable, 4, 3},
+		{"unknown outcome", 10 * time.Second, 10 * time.Second, http.StatusGatewayTimeout, 4, 3},
+		{"just before the deadline", 10 * time.Second, 9990 * time.Millisecond, http.StatusServiceUnavailable, 4, 3},
+		{"one URL", 10 * time.Second, 10 * time.Second, http.StatusServiceUnavailable, 1, 1},
+		{"fast refusal", time.Millisecond, time.Second, http.StatusServiceUnavailable, 4, 1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runScript(t, nil, func(t *testing.T, c *Client, _ *scriptedTransport) {
+				var triedURLs []string
+				c.config.URLs, c.config.RetryTimeout = urls[:test.urlCount], test.retryTimeout
+				require.Error(t, c.retryAttempts(t.Context(), true, func(baseURL string) error {
+					triedURLs = append(triedURLs, baseURL)
+					time.Sleep(test.duration)
+					return &Error{StatusCode: test.statusCode, Retryable: test.statusCode == http.StatusServiceUnavailable}
+				}))
+				require.Equal(t, urls[:test.expectedCount], triedURLs)
+			})
+		})
+	}
+}
+
 // stalledTransport sends the header of a response, and no byte of its body.
 type stalledTransport struct{}
 

@@ -14,6 +14,10 @@ import (
 const (
 	initialBackoff = 50 * time.Millisecond
 	maxBackoff     = 2 * time.Second
+	// A node that is cut off from its peers answers after 10 s. Every node is as slow if a shard has
+	// no leader, so a failure after slowAttemptDuration leads to only slowAttemptURLCount URLs.
+	slowAttemptDuration = 5 * time.Second
+	slowAttemptURLCount = 3
 )
 
 // failureKind is what a failed attempt says about the request.
@@ -72,9 +76,9 @@ func IsRefused(err error) bool {
 // even when the last attempt was refused.
 func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt func(baseURL string) error) error {
 	deadline := time.Now().Add(c.config.RetryTimeout)
-	mayBeApplied, hasTimedOut, attemptCount := false, false, 0
+	mayBeApplied, attemptCount, minAttemptCount := false, 0, 0
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		index := c.urlIndex.Load()
+		index, startTime := c.urlIndex.Load(), time.Now()
 		err := attempt(c.getBaseURL(index))
 		if err == nil {
 			return nil
@@ -86,9 +90,13 @@ func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt fun
 		}
 		c.urlIndex.CompareAndSwap(index, index+1)
 		attemptCount++
-		// A silent node can use up the retry timeout in one attempt.
-		hasTimedOut = hasTimedOut || os.IsTimeout(err)
-		hasUntriedURL := attemptCount < len(c.config.URLs) && hasTimedOut
+		// A silent or isolated node can use up the retry timeout in one attempt.
+		if os.IsTimeout(err) {
+			minAttemptCount = len(c.config.URLs)
+		} else if time.Since(startTime) >= slowAttemptDuration {
+			minAttemptCount = max(minAttemptCount, slowAttemptURLCount)
+		}
+		hasUntriedURL := attemptCount < min(minAttemptCount, len(c.config.URLs))
 		if delay := retryAfter + backoff/2 + rand.N(backoff/2); time.Until(deadline) > delay || hasUntriedURL {
 			if err = sleepFor(ctx, delay); err == nil {
 				continue
