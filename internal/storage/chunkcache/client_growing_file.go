@@ -36,6 +36,12 @@ func (c *Client) Follow(ctx context.Context, id model.ExtentID) (*GrowingFile, e
 	return f, nil
 }
 
+// WaitForInstallation returns once Open can read extent, of which a GrowingFile reaches the end earlier.
+func (c *Client) WaitForInstallation(ctx context.Context, extent *model.Extent) error {
+	_, err := waitForInstallationMethod.Call(ctx, c.node, extent)
+	return err
+}
+
 func (f *GrowingFile) waitForBytes(offset int64) error {
 	response, err := followMethod.Call(f.ctx, f.node, &followRequest{ID: f.id, Offset: offset})
 	if err != nil {

@@ -20,6 +20,8 @@ var (
 	loadMethod   = transport.NewMethod[loadRequest, loadResponse](50)
 	followMethod = transport.NewMethod[followRequest, followResponse](51)
 	commitMethod = transport.NewMethod[commitRequest, model.Extent](53)
+	// waitForInstallationMethod uses only the ID of its request.
+	waitForInstallationMethod = transport.NewMethod[model.Extent, empty](54)
 )
 
 type empty struct{}

@@ -17,6 +17,9 @@ func (c *Cache) RegisterWorkerMethods(mux *transport.Mux) {
 		progress, err := c.config.Store.WaitForBytes(ctx, request.ID, request.Offset)
 		return (*followResponse)(&progress), err
 	})
+	waitForInstallationMethod.Handle(mux, func(ctx context.Context, extent *model.Extent) (*empty, error) {
+		return &empty{}, c.config.Store.WaitForInstallation(ctx, extent.ID)
+	})
 }
 
 func (c *Cache) handleLoad(ctx context.Context, request *loadRequest) (*loadResponse, error) {

@@ -51,6 +51,27 @@ func (s *Store) WaitForBytes(ctx context.Context, id model.ExtentID, offset int6
 	}
 }
 
+// WaitForInstallation blocks until a Pull that has started has ended, and fails unless the extent is then installed.
+func (s *Store) WaitForInstallation(ctx context.Context, id model.ExtentID) error {
+	var attempt context.Context
+	s.mutex.Lock()
+	if t := s.transfers[id]; t != nil {
+		attempt = t.attempt
+	}
+	s.mutex.Unlock()
+	if attempt != nil {
+		select {
+		case <-attempt.Done():
+		case <-ctx.Done():
+			return newPullError(id, ctx.Err())
+		}
+	}
+	if !s.Has(id) {
+		return status.Errorf(status.Unavailable, "the pull of extent %s failed, or the extent was retired", id)
+	}
+	return nil
+}
+
 func (s *Store) waitForAttempt(ctx, attempt context.Context, id model.ExtentID, file *chunkfile.Growing, offset int64) (Progress, error) {
 	if file == nil {
 		<-attempt.Done()

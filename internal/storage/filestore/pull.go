@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/cluster/health"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
 )
@@ -127,6 +128,7 @@ func (s *Store) runAttempt(ctx context.Context, t *transfer, id model.ExtentID, 
 		err = s.copyChunks(ctx, t, id, source)
 	}
 	if err == nil {
+		failpoint.WaitForDelay(failpoint.PullInstallation)
 		err = s.Install(id, t.file.Path())
 	}
 	endAttempt(err)

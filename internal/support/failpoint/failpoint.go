@@ -47,6 +47,9 @@ const DiskProbe Name = "disk-probe"
 // AsyncSync delays the result of each asynchronous sync of the Raft log, which strace cannot do.
 const AsyncSync Name = "async-sync"
 
+// PullInstallation delays the installation of each extent that a node has copied completely.
+const PullInstallation Name = "pull-installation"
+
 // ForcedAsyncSync makes the Raft log sync asynchronously at any number of threads.
 const ForcedAsyncSync Name = "forced-async-sync"
 

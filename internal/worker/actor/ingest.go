@@ -39,6 +39,9 @@ func (h *Host) Ingest(ctx context.Context, request *actorapi.StageRequest) (*act
 	}
 	work := &pendingPack{Pack: pushed, CollectedSeq: request.Repo.Collected.End}
 	if request.Merge != nil {
+		if err := h.extents.WaitForInstallation(ctx, pushed.DataExtent); err != nil {
+			return nil, err
+		}
 		if err := h.reduceSourcePack(ctx, request, work); err != nil {
 			return nil, err
 		}
