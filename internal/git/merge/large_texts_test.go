@@ -238,10 +238,13 @@ func TestCompareTexts_sharesItsStepLimitAmongTheFilesOfATrialMerge(t *testing.T)
 		return isUsable
 	}
 	// The estimates of these comparisons exceed the limit, but their steps do not.
-	for range 200 {
+	require.True(t, isComparable())
+	firstStepCount := m.myersStepCount
+	require.Positive(t, firstStepCount)
+	for range 199 {
 		require.True(t, isComparable())
 	}
-	require.Positive(t, m.myersStepCount)
+	require.Equal(t, 200*firstStepCount, m.myersStepCount)
 	m.myersStepCount = math.MaxInt32
 	require.False(t, isComparable())
 }
