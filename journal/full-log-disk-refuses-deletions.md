@@ -6,4 +6,4 @@
 - **Fix:** On a full file system the queue reports no backlog, and the exit does not wait. A record whose line is dropped or still queued keeps its file in `audit/` for the next start.
   The same case now purges all four and exits in 2 s.
 - **Cost:** Beyond 8 MiB of lines, records appear only at the next start, and `audit/` grows by a file for each. If the data disk is full too, those records, and the queued ones at an exit, are lost.
-- **Test:** `TestLog_fullOutputDiskBlocksNothingAndLosesNoRecord`.
+- **Tests:** `TestLog_fullOutputDiskBlocksNothingAndLosesNoRecord` and `TestNode_exitsWhileItsLogDiskIsFull`.

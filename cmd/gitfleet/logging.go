@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 
@@ -35,4 +36,21 @@ func (o *logOptions) newLogger(nodeName string, output *logqueue.Writer) *slog.L
 func (o *logOptions) exportVariables(nodeName string) error {
 	return errors.Join(os.Setenv("GITFLEET_NAME", nodeName),
 		os.Setenv("GITFLEET_LOG_FORMAT", o.format.value), os.Setenv("GITFLEET_LOG_LEVEL", o.level.String()))
+}
+
+// hasIncompleteLine reports whether output is a readable regular file whose last byte is not a newline.
+// A process that exits while the file system is full leaves such a file.
+func hasIncompleteLine(output *os.File) bool {
+	info, err := output.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return false
+	}
+	file, err := os.Open(fmt.Sprint("/proc/self/fd/", output.Fd())) // output is usually write-only.
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var lastByte [1]byte
+	_, err = file.ReadAt(lastByte[:], info.Size()-1)
+	return err == nil && lastByte[0] != '\n'
 }

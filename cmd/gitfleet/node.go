@@ -37,6 +37,9 @@ func newNodeCommand() *cobra.Command {
 			options.UseCgroups = options.cgroup.value == "on"
 			options.LogOutput = logqueue.NewWriter(os.Stderr)
 			defer options.LogOutput.FlushUnlessDiskIsFull()
+			if hasIncompleteLine(os.Stderr) {
+				_, _ = options.LogOutput.Write([]byte("\n")) // Write never fails.
+			}
 			slog.SetDefault(options.log.newLogger(options.Name, options.LogOutput))
 			if err := options.log.exportVariables(options.Name); err != nil {
 				return err
