@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"gitfleet/api"
 )
@@ -23,7 +24,12 @@ func (c *Client) ForkRepository(ctx context.Context, parent string, input api.Fo
 
 // GetRepository returns the repository name.
 func (c *Client) GetRepository(ctx context.Context, name string) (*api.Repository, error) {
-	return getJSON[api.Repository](ctx, c, buildRepositoryPath(name), nil)
+	repository, err := getJSON[api.Repository](ctx, c, buildRepositoryPath(name), nil)
+	// A node of release 5c1499f ignores api.RepositoryIDHeader.
+	if err == nil && c.repositoryID != "" && !strings.EqualFold(repository.ID, c.repositoryID) {
+		return nil, &Error{Code: CodeNotFound, Message: fmt.Sprintf("repository %s has id %s: expected %s", name, repository.ID, c.repositoryID)}
+	}
+	return repository, err
 }
 
 // UpdateRepository changes the settings of the repository name.

@@ -116,7 +116,13 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 		return imported, nil
 	}
 	// The name has been public since its creation, so a ref may be another client's acknowledged push.
-	if deleteErr := owner.DeleteUnwrittenRepository(uninterrupted, created.Name); client.GetCode(deleteErr) == client.CodeConflict {
+	deleteErr := owner.DeleteUnwrittenRepository(uninterrupted, created.Name)
+	if client.GetCode(deleteErr) == client.CodeInvalid { // A node of release 5c1499f rejects if_unwritten before it looks up the repository.
+		if _, lookupErr := s.client.WithRepositoryID(created.ID).GetRepository(uninterrupted, created.Name); client.GetCode(lookupErr) == client.CodeNotFound {
+			deleteErr = lookupErr
+		}
+	}
+	if client.GetCode(deleteErr) == client.CodeConflict {
 		return nil, fmt.Errorf("%w\nrepository %s was kept, because it has refs: run the command again, or delete it", err, created.Name)
 	} else if client.GetCode(deleteErr) == client.CodeNotFound {
 		return nil, fmt.Errorf("%w\n%w", err, newRepositoryDeletedError(created.Name))
