@@ -231,7 +231,11 @@ func (c *call) getIdempotency() *model.Idempotency {
 	key := sha256.Sum256(slices.Concat(c.claims.ID[:], []byte(header)))
 	canonical, _ := json.Marshal([]any{c.request.Pattern, c.subject, c.input}) // input was decoded from JSON.
 	fingerprint := sha256.Sum256(append(canonical, c.query.Encode()...))
-	return &model.Idempotency{Key: [16]byte(key[:]), Fingerprint: [16]byte(fingerprint[:])}
+	idempotency := &model.Idempotency{Key: [16]byte(key[:]), Fingerprint: [16]byte(fingerprint[:])}
+	if !c.expectedID.IsZero() && c.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
+		idempotency.ExpectedID = c.expectedID
+	}
+	return idempotency
 }
 
 func (c *call) beginResponse(statusCode int, contentType string) {

@@ -138,7 +138,7 @@ func deriveIdempotency(request *model.Idempotency, step string) *model.Idempoten
 		return nil
 	}
 	key := sha256.Sum256([]byte(string(request.Key[:]) + step))
-	return &model.Idempotency{Key: [16]byte(key[:]), Fingerprint: request.Fingerprint}
+	return &model.Idempotency{Key: [16]byte(key[:]), Fingerprint: request.Fingerprint, ExpectedID: request.ExpectedID}
 }
 
 // deletionPlan lists what a namespace deletion may delete. It is recorded before the first deletion,

@@ -18,6 +18,9 @@ type Idempotency struct {
 	Fingerprint [16]byte `msg:"f"`
 	// ChargedToken is the repository token whose limit the record counts against. The owner sets it, from cluster version 4.
 	ChargedToken TokenID `msg:"t,omitzero"`
+	// ExpectedID is the request's api.RepositoryIDHeader, from cluster version 4. Reusing Key with another nonzero one is a Conflict.
+	// Fingerprint omits it, because a gateway of an earlier release must compute the same Fingerprint.
+	ExpectedID RepoID `msg:"x,omitzero"`
 }
 
 // RepoSettings lists the properties to change; nil leaves one as it is.

@@ -100,3 +100,33 @@ func TestPurgeWithRepositoryIDEndsOnlyThatRestoreWindow(t *testing.T) {
 	f.requireStatus(204, f.AdminToken, "DELETE", path+"?purge=true", nil, api.RepositoryIDHeader, ids[1])
 	f.requireStatus(404, f.AdminToken, "POST", path+"/restore", api.RestoreRequest{})
 }
+
+func TestIdempotencyKeyWithAnotherRepositoryIDIsAConflict(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	for index, test := range []struct {
+		method, suffix string
+		body           any
+		expectedStatus int
+	}{
+		{"DELETE", "", nil, 204},
+		{"PATCH", "", api.UpdateRequest{ReadOnly: new(true)}, 200},
+		{"POST", "/commits", newCommitRequest("main", "", "a", "a"), 201},
+		{"POST", "/forks", api.ForkRequest{Name: "team/fork"}, 201},
+		{"POST", "/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, 200},
+	} {
+		name := fmt.Sprint("team/app-", index)
+		sendWithID := func(expectedStatus int, id string) string {
+			return string(f.requireStatus(expectedStatus, f.AdminToken, test.method, "/v1/repos/"+name+test.suffix, test.body, api.IdempotencyKeyHeader, name, api.RepositoryIDHeader, id))
+		}
+		firstID := f.Nodes[0].CreateRepository(name).ID
+		firstResponse := sendWithID(test.expectedStatus, firstID)
+		if test.method != "DELETE" {
+			f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/"+name, api.UpdateRequest{ReadOnly: new(false)})
+			f.Nodes[0].DeleteRepository(name)
+		}
+		require.Contains(t, sendWithID(409, f.Nodes[0].CreateRepository(name).ID), "Idempotency-Key")
+		for _, id := range []string{firstID, ""} {
+			require.Equal(t, firstResponse, sendWithID(test.expectedStatus, id))
+		}
+	}
+}

@@ -45,6 +45,8 @@ type dataSet struct {
 	lastSeed uint64
 	// laterRestores restore each backup again, once the cluster is upgraded.
 	laterRestores []func()
+	// laterLandings repeat each rejected landing, once the cluster is upgraded.
+	laterLandings []func()
 	// fillerIDs lists the repositories that waitWithCheckpoints has created and deleted.
 	fillerIDs []string
 	// hasRecordedRewinds is set if the scenarios were written at cluster version 3.

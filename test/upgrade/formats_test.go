@@ -25,7 +25,7 @@ var version3Formats = []string{"table j", "table m", "cloned tips", "first rewin
 
 var version4Formats = []string{
 	"row X", "table P", "table y", "table z", "charged record", "landed commit", "fork branch", "collected gaps", "eventless count", "token key", "copied ref bytes", "restore time",
-	"table D", "table L", "separate ref credit", "dropped target", "removed ids", "extent file with id",
+	"table D", "table L", "separate ref credit", "dropped target", "removed ids", "extent file with id", "rejected landing response", "expected id",
 }
 
 // expectedFormats lists what the data set of each release must contain.
@@ -101,6 +101,7 @@ func (s formatSet) addExtentFiles(t *testing.T, node *testcluster.Node) {
 func (s formatSet) addCatalog(rows catalog.Store) {
 	s.addIf(rows.Get("V") != nil, "row V")
 	s.addIf(rows.Get("X") != nil, "row X")
+	s.addIf(bytes.Contains(rows.Get("a"), []byte(conflictingPath)), "rejected landing response")
 	for _, row := range rows.Scan("i", "i") {
 		s.addIdempotencyRecord(row)
 	}
@@ -116,6 +117,7 @@ func (s formatSet) addCatalog(rows catalog.Store) {
 
 func (s formatSet) addIdempotencyRecord(row []byte) {
 	s.addIf(len(msgp.Locate("t", row)) > 0, "charged record")
+	s.addIf(len(msgp.Locate("x", row)) > 0, "expected id")
 	data, _, err := msgp.ReadBytesZC(msgp.Locate("d", row))
 	var result model.PushResult
 	if err == nil {

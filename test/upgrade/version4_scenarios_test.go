@@ -16,7 +16,7 @@ import (
 // before the rise and after it, and assert the new behavior if dataSet.isAtVersion4 is set.
 var version4Scenarios = []func(d *dataSet, namespace string){
 	writeForkBranch, writeChargedRecords, writeLandedCommit, writePurgedFeed, writeCollectedGap, writeForwardedLanding, writeDroppedTarget, writeFeedDelivery,
-	writeConditionalDeletions, writeSelfProtection, writeKeptTags, writeIdempotentRequests, writeTokens, writeRestoredBackup, writeCopiedMerge,
+	writeConditionalDeletions, writeSelfProtection, writeKeptTags, writeIdempotentRequests, writeTokens, writeRestoredBackup, writeCopiedMerge, writeExpectedID,
 }
 
 func (d *dataSet) pruneNow(target *repository) (result api.GarbageCollection) {
@@ -52,10 +52,13 @@ func writeChargedRecords(d *dataSet, namespace string) {
 	}
 }
 
-// writeForwardedLanding covers tables L and Y, and key ai of an advertisement call.
+// conflictingPath occurs in no write result but that of a rejected landing.
+const conflictingPath = "landed-file"
+
+// writeForwardedLanding covers tables L and Y, key ai of an advertisement call, and key pr of a rejected landing.
 func writeForwardedLanding(d *dataSet, namespace string) {
 	target := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/forwarded"})
-	target.CommitFile("landed", nil)
+	target.CommitFile(conflictingPath, nil)
 	const forwardingOption = "http.extraHeader=X-Forwarded-For: 192.0.2.1"
 	remote := d.node.GetRemote(target.Name)
 	target.RunGit("-c", forwardingOption, "push", remote, "main:refs/land/main")
@@ -64,10 +67,34 @@ func writeForwardedLanding(d *dataSet, namespace string) {
 	target.RunGit("push", remote, "main:refs/land/main")
 	target.RunGit("push", d.node.WithToken(target.Token).GetRemote(target.Name), "main:refs/land/main")
 	target.RunGit("checkout", "--detach", "main~")
-	target.CommitFile("landed", []byte("conflicting content"))
-	_, err := target.TryGit("-c", forwardingOption, "push", remote, "HEAD:refs/land/main")
-	require.ErrorContains(d.t, err, "CONFLICT in landed")
+	conflicting := target.CommitFile(conflictingPath, []byte("conflicting content"))
 	target.RunGit("checkout", "main")
+	requireConflict := func() {
+		_, err := target.TryGit("-c", forwardingOption, "push", remote, conflicting+":refs/land/main")
+		require.ErrorContains(d.t, err, "CONFLICT in "+conflictingPath)
+	}
+	requireConflict()
+	d.laterLandings = append(d.laterLandings, requireConflict)
+}
+
+// writeExpectedID covers key x of an idempotency record. A record without it matches any id.
+func writeExpectedID(d *dataSet, namespace string) {
+	target := d.node.CreateRepository(namespace + "/deleted-by-id")
+	requireStatus := func(node *testcluster.Node, id string, expectedStatus int) {
+		header := http.Header{api.IdempotencyKeyHeader: {target.Name}, api.RepositoryIDHeader: {id}}
+		response, err := node.TrySend(http.MethodDelete, "/v1/repos/"+target.Name, nil, header)
+		require.NoError(d.t, err)
+		require.Equal(d.t, expectedStatus, response.StatusCode, "id %s through %s: %s", id, node.ID, response.Body)
+	}
+	requireStatus(d.node, target.ID, http.StatusNoContent)
+	otherID, expectedStatus := d.repositories["stored/small"].ID, http.StatusNoContent
+	if d.isAtVersion4 {
+		expectedStatus = http.StatusConflict
+	}
+	d.checks = append(d.checks, func(node *testcluster.Node) {
+		requireStatus(node, target.ID, http.StatusNoContent)
+		requireStatus(node, otherID, expectedStatus)
+	})
 }
 
 // writeDroppedTarget covers the negative rows of table events.

@@ -124,6 +124,9 @@ func TestUpgrade_version4FormatsWaitForTheLastReleasedNode(t *testing.T) {
 
 			d.restartWithExecutable(testcluster.GetExecutable(t), d.cluster.Nodes...)
 			d.waitForVersion4OnEveryNode()
+			for _, repeatLanding := range d.laterLandings {
+				repeatLanding()
+			}
 			require.Subset(t, writeVersion4Scenarios(d, "upgraded"), version4Formats)
 			d.cluster.StartAll()
 			d.cluster.WaitUntilBalanced()

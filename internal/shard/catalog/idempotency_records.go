@@ -18,7 +18,7 @@ func (c *Catalog) putIdempotencyRecord(idempotency *model.Idempotency, data []by
 		return
 	}
 	if key := idempotencyRecordTable + string(idempotency.Key[:]); getRow[idempotencyRecordRow](&c.overlay, key) == nil {
-		row := &idempotencyRecordRow{Fingerprint: idempotency.Fingerprint, Data: data, ChargedToken: idempotency.ChargedToken}
+		row := &idempotencyRecordRow{Fingerprint: idempotency.Fingerprint, Data: data, ChargedToken: idempotency.ChargedToken, ExpectedID: idempotency.ExpectedID}
 		c.insertRow(key, row)
 		c.scheduleExpiry(now+idempotencyRecordRetention.Milliseconds(), key)
 		c.updateIdempotencyUsage(row, 1)
@@ -69,7 +69,8 @@ func (c *Catalog) GetIdempotencyRecord(idempotency *model.Idempotency) ([]byte, 
 	if row == nil {
 		return nil, nil
 	}
-	if row.Fingerprint != idempotency.Fingerprint {
+	hasBothIDs := !row.ExpectedID.IsZero() && !idempotency.ExpectedID.IsZero()
+	if row.Fingerprint != idempotency.Fingerprint || hasBothIDs && row.ExpectedID != idempotency.ExpectedID {
 		return nil, status.Errorf(status.Conflict, "the Idempotency-Key was already used with a different request")
 	}
 	return append([]byte{}, row.Data...), nil

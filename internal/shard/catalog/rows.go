@@ -65,6 +65,7 @@ type idempotencyRecordRow struct {
 	Fingerprint  [16]byte      `msg:"f"`
 	Data         []byte        `msg:"d"`
 	ChargedToken model.TokenID `msg:"t,omitzero"`
+	ExpectedID   model.RepoID  `msg:"x,omitzero"`
 }
 
 // Tombstone tells the open feeds of a finally deleted repository whether they lack an event.

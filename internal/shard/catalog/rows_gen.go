@@ -660,12 +660,16 @@ func (z *extentRow) Msgsize() (s int) {
 func (z *idempotencyRecordRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.ChargedToken.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.ExpectedID.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -684,6 +688,15 @@ func (z *idempotencyRecordRow) MarshalMsg(b []byte) (o []byte, err error) {
 			o, err = z.ChargedToken.MarshalMsg(o)
 			if err != nil {
 				err = msgp.WrapError(err, "ChargedToken")
+				return
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "x"
+			o = append(o, 0xa1, 0x78)
+			o, err = z.ExpectedID.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpectedID")
 				return
 			}
 		}
@@ -727,6 +740,12 @@ func (z *idempotencyRecordRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ChargedToken")
 				return
 			}
+		case "x":
+			bts, err = z.ExpectedID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpectedID")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -741,7 +760,7 @@ func (z *idempotencyRecordRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *idempotencyRecordRow) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + z.ChargedToken.Msgsize()
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + z.ChargedToken.Msgsize() + 2 + z.ExpectedID.Msgsize()
 	return
 }
 
