@@ -3,7 +3,9 @@ package operations
 import (
 	"os"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,5 +33,7 @@ func TestNode_exitsWhileItsLogDiskIsFull(t *testing.T) {
 		node.Command = slices.Insert(node.Command, 0, "sh", "-c", `exec "$@" 2>/dev/full`, "sh")
 	}}).Nodes[0]
 	node.CreateRepository("team/audited")
+	timeout := time.AfterFunc(testcluster.Timeout, func() { node.SendSignal(syscall.SIGKILL) }) // Stop then fails instead of hanging.
+	defer timeout.Stop()
 	node.Stop()
 }
