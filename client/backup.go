@@ -13,7 +13,7 @@ import (
 // operation is safe to repeat. openFiles, unless it is nil, returns the bytes that follow the message in one attempt.
 // The messages are those of `gitfleet backup`, which needs the admin token.
 func (c *Client) CallBackupOperation(ctx context.Context, operation string, message []byte, openFiles func() io.Reader) (output []byte, err error) {
-	if openFiles != nil { // Replicating a large file can take minutes, so only ctx bounds the wait.
+	if openFiles != nil { // Replicating a large file can take minutes.
 		var closeConnections func()
 		c, closeConnections = c.withoutResponseTimeout()
 		defer closeConnections()

@@ -95,17 +95,17 @@ func (c *Client) WithRepositoryID(id string) *Client {
 	return &copied
 }
 
-// withoutResponseTimeout returns a client without the ResponseHeaderTimeout of an *http.Transport.
+// withoutResponseTimeout returns a client that replaces the ResponseHeaderTimeout of an *http.Transport with probes of the server.
 func (c *Client) withoutResponseTimeout() (waiting *Client, closeConnections func()) {
 	shared, isStandard := c.config.HTTPClient.Transport.(*http.Transport)
 	if !isStandard {
 		return c, func() {}
 	}
 	transport := shared.Clone()
-	transport.ResponseHeaderTimeout = 0
+	transport.ResponseHeaderTimeout, transport.MaxConnsPerHost = 0, 0 // A probe needs a connection of its own.
 	waiting = new(*c)
 	waiting.config.HTTPClient = new(*c.config.HTTPClient)
-	waiting.config.HTTPClient.Transport = transport
+	waiting.config.HTTPClient.Transport = probingTransport{transport, c.idleTimeout}
 	return waiting, transport.CloseIdleConnections
 }
 

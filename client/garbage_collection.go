@@ -7,8 +7,8 @@ import (
 	"gitfleet/api"
 )
 
-// CollectGarbage removes unreachable objects from the repository name. That can take minutes, so only ctx
-// bounds the wait for the response, and not the ResponseHeaderTimeout of an *http.Transport.
+// CollectGarbage removes unreachable objects from the repository name. That can take minutes, so the ResponseHeaderTimeout
+// of an *http.Transport does not apply. The attempt fails instead if the server leaves GET /healthz unanswered for a minute.
 func (c *Client) CollectGarbage(ctx context.Context, name string, input api.GarbageCollectionRequest) (*api.GarbageCollection, error) {
 	waiting, closeConnections := c.withoutResponseTimeout()
 	defer closeConnections()

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+)
+
+const collectionDuration = 10 * time.Minute
+
+// serveSlowCollection serves one request on conn. From pauseTime on, it sends nothing.
+func serveSlowCollection(conn net.Conn, pauseTime time.Time) {
+	defer conn.Close()
+	request, err := http.ReadRequest(bufio.NewReader(conn))
+	if err != nil {
+		return
+	}
+	_, _ = io.Copy(io.Discard, request.Body)
+	responseTime := time.Now()
+	if request.URL.Path != "/healthz" {
+		responseTime = responseTime.Add(collectionDuration)
+	}
+	if responseTime.Before(pauseTime) {
+		timer := time.AfterFunc(time.Until(responseTime), func() {
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\nX-Request-Id: 1\r\nContent-Type: application/json\r\nContent-Length: 2\r\n\r\n{}")
+		})
+		defer timer.Stop()
+	}
+	_, _ = io.Copy(io.Discard, conn)
+}
+
+func TestClient_CollectGarbage_waitsOnlyForANodeThatAnswersProbes(t *testing.T) {
+	for name, test := range map[string]struct{ pauseDelay, expectedDuration time.Duration }{
+		"paused before": {0, 70*time.Second + collectionDuration},
+		"paused during": {5*time.Minute - time.Second, 6*time.Minute + collectionDuration},
+		"only slow":     {time.Hour, collectionDuration},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				startTime := time.Now()
+				dial := func(_ context.Context, _, address string) (net.Conn, error) {
+					pauseTime := startTime.Add(time.Hour)
+					if strings.HasPrefix(address, "n0.") {
+						pauseTime = startTime.Add(test.pauseDelay)
+					}
+					clientConn, serverConn := net.Pipe()
+					go serveSlowCollection(serverConn, pauseTime)
+					return clientConn, nil
+				}
+				transport := &http.Transport{DialContext: dial, ResponseHeaderTimeout: 20 * time.Second, MaxConnsPerHost: 1}
+				c, err := New(Config{URLs: []string{"http://n0.test", "http://n1.test"}, HTTPClient: &http.Client{Transport: transport}})
+				require.NoError(t, err)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+				defer cancel()
+				_, err = c.CollectGarbage(ctx, "a/b", api.GarbageCollectionRequest{})
+				require.NoError(t, err)
+				require.WithinDuration(t, startTime.Add(test.expectedDuration), time.Now(), time.Second, "in virtual time")
+			})
+		})
+	}
+}
