@@ -274,6 +274,30 @@ func TestPush_copyAndRepetitionAreIdenticalAfterTwoInversionsOfTheTag(t *testing
 	require.Empty(t, p.sendPush(repetition))
 }
 
+// The owner would have received the same requests from an early dry run, a late command that pushes other, and a copy of original.
+func TestPush_repetitionIsAppliedAfterThePushOfAnEarlierCommandOfItsToken(t *testing.T) {
+	t.Parallel()
+	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
+	other := p.beginCommand(true, newTagUpdates("other", 1, tip)...)
+	var original shardapi.PushRequest
+	for index, prefix := range []string{"lock", "second-lock"} {
+		request := p.beginCommand(true, newTagUpdates(prefix, 1, tip)...)
+		require.Empty(t, p.sendPush(request))
+		p.withNewToken().requireCommand(invertUpdates(request.Updates)...)
+		if index == 0 {
+			original = request
+		}
+	}
+	repetition := p.beginCommand(true, original.Updates...)
+	require.Equal(t, original, repetition)
+	require.Equal(t, repetition.Tag, other.Tag)
+	require.Empty(t, p.sendPush(other))
+	result := p.sendPush(repetition)
+	knownbug.ExpectFailure(t, "a repeated update gets an unknown outcome if its token pushes another ref meanwhile", func(t require.TestingT) {
+		require.Empty(t, result)
+	})
+}
+
 // The owner would have received the same requests from a dry run, a push, and the copy of that push.
 func TestPush_loserOfAnIdenticalUpdateWithTheSameTokenIsRejected(t *testing.T) {
 	t.Parallel()
