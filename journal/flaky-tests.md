@@ -30,6 +30,7 @@ Every test was read for races and timing assumptions, and then run under stress:
 | The CPU meter counted nothing for a new process. | Its clock was still 0, which meant unreadable. | A readable clock counts as at least 1 ns. |
 | The request log named another owner than the test expected. | The first election had chosen a follower, and the planner moved the leadership during the test. | Test clusters start balanced. |
 | The mixed scenario reported three of its four clones. | Without a warm-up, the first clone could finish before the window opened. | The heavy work waits for the window. |
+| `TestService_StopIfDuplicate_findsProcessAtItsAdvertisedAddress` failed in 3 and `TestService_DiscoverMap_givesTheMapToAnEmptySeed` in 2 of 97 runs on overloaded cores, each time with `-race`. | Each made one call on a new connection, and the TLS handshake exceeded the timeout of about 1 s. A node repeats these calls in its next round. | The first test connects before the round that it checks, and the second repeats the call until it succeeds. |
 | None; found by reading. | In-process clusters shared one secret, so a reused ephemeral port could connect two tests. | A secret for each cluster. |
 | None; found by reading. | An fsync of 1.5 s moves a leader, and the Raft tests assume that only they do. | Their logs are on tmpfs. |
 | None; found by reading. | Tags and notes of the differential test had the current time, so its object ids varied. | Fixed dates, and one pack thread. |

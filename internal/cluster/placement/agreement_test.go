@@ -2,6 +2,7 @@ package placement
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,6 +61,9 @@ func TestService_StopIfDuplicate_findsProcessAtItsAdvertisedAddress(t *testing.T
 	duplicate.OnRejected = func(err error) { rejection = err }
 	require.False(t, duplicate.stopIfDuplicate(t.Context()))
 	duplicate.Identity.StartedAt++
+	// A dial can time out on a busy machine. The round then uses the established connection.
+	require.Eventually(t, func() bool { return duplicate.stopIfDuplicate(t.Context()) }, time.Minute, time.Millisecond)
+	rejection = nil
 	duplicate.runNodeRound(t.Context())
 	require.ErrorContains(t, rejection, "node name n0 is in use by the running node")
 }
