@@ -25,7 +25,7 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 	isEmpty := existing.SizeBytes+existing.InheritedBytes == 0
 	if !isEmpty {
 		options.inheritsDefaultBranch = options.DefaultBranch == ""
-		options.DefaultBranch = cmp.Or(options.DefaultBranch, existing.DefaultBranch)
+		options.DefaultBranch = cmp.Or(options.DefaultBranch, branchPrefix+existing.DefaultBranch)
 	}
 	source, err := s.inspectSource(directory, options)
 	if err == nil {
@@ -41,7 +41,7 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 	case !isEmpty && !options.isForced && source.refs[branchPrefix+existing.DefaultBranch] == "":
 		return nil, fmt.Errorf("the source lacks its default branch %q; pass --force if it is the right source", existing.DefaultBranch)
 	case source.defaultBranch != existing.DefaultBranch:
-		update.DefaultBranch = &source.defaultBranch
+		update.DefaultBranch = new(branchPrefix + source.defaultBranch)
 	}
 	// A push cannot delete the default branch, so pruning the previous one follows the change of that setting.
 	previousBranch, previousTip := branchPrefix+existing.DefaultBranch, ""
@@ -138,7 +138,11 @@ func (s *session) checkUpdate(name string, options importOptions) error {
 		return fmt.Errorf("--label has %d keys: expected at most %d", len(options.Labels), api.MaxLabelCount)
 	}
 	// The server checks the token's permission before it refuses an empty update as invalid.
-	if _, err := s.client.UpdateRepository(s.ctx, name, api.UpdateRequest{}); client.GetCode(err) != client.CodeInvalid {
+	_, err := s.client.UpdateRepository(s.ctx, name, api.UpdateRequest{})
+	if client.GetCode(err) == client.CodeOutcomeUnknown { // No attempt can have been applied, so only the last one counts.
+		err = cmp.Or(errors.Unwrap(err), err)
+	}
+	if client.GetCode(err) != client.CodeInvalid {
 		return err
 	}
 	return nil

@@ -49,7 +49,7 @@ func (s *session) restoreDefaultBranch(previous *api.Repository, sourceBranch, t
 		_, err = s.client.GetCommit(uninterrupted.ctx, previous.Name, branchPrefix+branch)
 	}
 	if err == nil {
-		_, err = s.client.UpdateRepository(uninterrupted.ctx, previous.Name, api.UpdateRequest{DefaultBranch: &branch})
+		_, err = s.client.UpdateRepository(uninterrupted.ctx, previous.Name, api.UpdateRequest{DefaultBranch: new(branchPrefix + branch)})
 	}
 	if err == nil {
 		err = s.client.DeleteRef(uninterrupted.ctx, previous.Name, temporaryRefName, tip)

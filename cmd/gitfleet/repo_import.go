@@ -97,7 +97,7 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 	if err != nil {
 		return nil, err
 	}
-	options.ObjectFormat, options.DefaultBranch = source.objectFormat, source.defaultBranch
+	options.ObjectFormat, options.DefaultBranch = source.objectFormat, branchPrefix+source.defaultBranch
 	// A signal must not lose the response, without which the repository cannot be deleted.
 	uninterrupted := context.WithoutCancel(s.ctx)
 	created, err := s.client.CreateRepository(uninterrupted, options.CreateRequest)

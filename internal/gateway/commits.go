@@ -140,7 +140,7 @@ func (s *Server) buildAndPush(c *call, record *model.Repository, request *sharda
 
 // newBranchUpdate returns the compare-and-swap that input asks for, without its new id.
 func newBranchUpdate(state *model.RepoState, input *api.CommitRequest) (model.RefUpdate, error) {
-	branch, branchErr := parseBranch("branch", cmp.Or(input.Branch, state.DefaultBranch))
+	branch, branchErr := parseBranch("branch", cmp.Or(input.Branch, protocol.BranchPrefix+state.DefaultBranch))
 	parent, parentErr := parseOptionalID(state, "expected_parent", input.ExpectedParent)
 	if input.CreateBranch {
 		parent = object.ID{}

@@ -41,7 +41,7 @@ func (s *Server) createMerge(c *call) error {
 }
 
 func (s *Server) pushMerge(c *call, record *model.Repository, input *api.MergeRequest) (landing model.Landing, err error) {
-	branch, branchErr := parseBranch("branch", cmp.Or(input.Branch, record.State.DefaultBranch))
+	branch, branchErr := parseBranch("branch", cmp.Or(input.Branch, protocol.BranchPrefix+record.State.DefaultBranch))
 	request := c.newPushRequest(record)
 	request.Landing, err = parseMergeOptions(&record.State, input)
 	if err := cmp.Or(branchErr, err); err != nil {
