@@ -30,6 +30,8 @@ func (*noDataShards) IsComplete(model.ShardID) bool { return true }
 
 func (*noDataShards) IsStalled(model.ShardID) bool { return false }
 
+func (*noDataShards) GetCopyProgress(model.ShardID) (uint64, uint64) { return 0, 0 }
+
 func (*noDataShards) GetExtentChangeIndex(model.ShardID) uint64 { return 0 }
 
 // startEmptyNodes returns count nodes and a client of them. If hasSeed is set, the first is the seed of the others.

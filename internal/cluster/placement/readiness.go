@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
@@ -69,11 +70,36 @@ func (s *Service) haveReplicasRejoined(view *mapView) bool {
 // stays true, because under load some replica is always copying the newest pack.
 func (s *Service) hasCopiedExtents(shard model.ShardID) bool {
 	_, hasCopied := s.synchronizedShards.Load(shard)
-	if !hasCopied && (s.hasAllExtents(shard) || s.isStalled(shard)) {
+	if !hasCopied && (s.hasAllExtents(shard) || s.isStalled(shard) || s.hasCopiedEarlierExtents(shard, time.Now())) {
 		s.synchronizedShards.Store(shard, nil)
 		return true
 	}
 	return hasCopied
+}
+
+// maxAppliedSampleAge bounds how long a replica may have lacked an extent when its node becomes ready.
+// It exceeds the usual intervals of readiness probes, which take the samples.
+const maxAppliedSampleAge = 15 * time.Second
+
+// appliedSample is the applied index of a replica at a time.
+type appliedSample struct {
+	index uint64
+	time  time.Time
+}
+
+// hasCopiedEarlierExtents reports whether the local replica has the extents of the entries that it had applied at
+// a recent call. Under steady pushes, a replica with a slow disk never has those of its newest entries.
+func (s *Service) hasCopiedEarlierExtents(shard model.ShardID, now time.Time) bool {
+	appliedIndex, completeIndex := s.Shards.GetCopyProgress(shard)
+	if completeIndex == 0 {
+		return false
+	}
+	stored, _ := s.appliedSamples.Load(shard)
+	if sample, found := stored.(appliedSample); found && now.Sub(sample.time) <= maxAppliedSampleAge {
+		return completeIndex >= sample.index
+	}
+	s.appliedSamples.Store(shard, appliedSample{appliedIndex, now})
+	return false
 }
 
 func (s *Service) getRole(shard model.ShardID) (hasLeader, isVoter bool) {

@@ -26,6 +26,9 @@ type DataShards interface {
 	IsComplete(shard model.ShardID) bool
 	// IsStalled reports whether the local replica lacks extents and cannot obtain any of them.
 	IsStalled(shard model.ShardID) bool
+	// GetCopyProgress returns the applied index of the local replica. Unless completeIndex is 0, the replica
+	// lacks only extents that were published after completeIndex.
+	GetCopyProgress(shard model.ShardID) (appliedIndex, completeIndex uint64)
 	// GetExtentChangeIndex returns a log index after which the local replica has published no extent.
 	GetExtentChangeIndex(shard model.ShardID) uint64
 	// ListStoredShards returns the shards that occupy disk space, with or without a replica.
@@ -85,6 +88,8 @@ type Service struct {
 	completedMoves sync.Map
 	// synchronizedShards holds the model.ShardID of each replica for which hasCopiedExtents was true.
 	synchronizedShards sync.Map
+	// appliedSamples maps a model.ShardID to the appliedSample of hasCopiedEarlierExtents.
+	appliedSamples sync.Map
 	// The next three fields belong to the node loop.
 	delegateFailureCount int
 	space                spaceClassifier

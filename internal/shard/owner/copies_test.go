@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -120,4 +121,66 @@ func TestGuardMembership_excusesOnlyAFullDiskBesideAMajorityOfCopies(t *testing.
 		})
 		require.Error(t, changeVoters(report), name)
 	}
+}
+
+// startOwnerWithReports returns the owner of a shard with two voters. Node 2 answers GetStatus with the result of
+// getReport, whose argument tells whether the publication of extents is blocked.
+func startOwnerWithReports(t *testing.T, getReport func(isPublicationBlocked bool) replica.Status) *testNode {
+	c := newTestCluster(t, []model.NodeID{1, 2})
+	owner, follower := c.startNode(1), c.startNodeWithoutMethods(2)
+	var membershipMutex atomic.Pointer[sync.RWMutex]
+	membershipMutex.Store(new(sync.RWMutex))
+	replica.GetStatus.Handle(follower.network.Mux(), func(context.Context, *model.ShardID) (*replica.Status, error) {
+		mutex := membershipMutex.Load()
+		isUnlocked := mutex.TryRLock()
+		if isUnlocked {
+			mutex.RUnlock()
+		}
+		report := getReport(!isUnlocked)
+		report.AppliedIndex = math.MaxUint64
+		return &report, nil
+	})
+	membershipMutex.Store(&owner.takeLeadership(follower).shard.membershipMutex)
+	waitUntil(t, func() bool { return owner.config.Replicas.IsComplete(1) })
+	return owner
+}
+
+func TestMembership_changesWhileAReplicaCopiesTheNewestExtents(t *testing.T) {
+	t.Parallel()
+	const lastCopyReportCount = 2
+	var blockedReportCount atomic.Int32
+	owner := startOwnerWithReports(t, func(isPublicationBlocked bool) replica.Status {
+		if isPublicationBlocked && blockedReportCount.Add(1) >= lastCopyReportCount {
+			return replica.Status{Complete: true}
+		}
+		return replica.Status{CompleteIndex: math.MaxUint64 - 1}
+	})
+	waitUntil(t, func() bool { return owner.CheckPromotion(t.Context(), 1, 2) == nil })
+	waitUntil(t, func() bool {
+		l, err := owner.getShardLeader(1)
+		return err == nil && l.checkCopies(t.Context(), []model.NodeID{1, 2}) == nil
+	})
+	waitUntil(t, func() bool {
+		blockedReportCount.Store(0)
+		return nil == owner.GuardMembership(t.Context(), 1, []model.NodeID{1, 2}, func() error {
+			assert.GreaterOrEqual(t, int(blockedReportCount.Load()), lastCopyReportCount, "the voters changed before node 2 was complete")
+			return nil
+		})
+	})
+}
+
+func TestMembership_neitherChangesNorBlocksPushesWhileAnEarlierExtentIsMissing(t *testing.T) {
+	t.Parallel()
+	var hasBlockedPublication atomic.Bool
+	owner := startOwnerWithReports(t, func(isPublicationBlocked bool) replica.Status {
+		hasBlockedPublication.CompareAndSwap(false, isPublicationBlocked)
+		return replica.Status{CompleteIndex: 1}
+	})
+	owner.createTarget("a/b") // The applied index now exceeds CompleteIndex.
+	var checks sync.WaitGroup
+	checks.Go(func() { assert.Error(t, owner.CheckPromotion(t.Context(), 1, 2)) })
+	checks.Go(func() { assert.Error(t, owner.CheckRedundant(t.Context(), 1, 3)) })
+	assert.Error(t, owner.GuardMembership(t.Context(), 1, []model.NodeID{1, 2}, func() error { return nil }))
+	checks.Wait()
+	require.False(t, hasBlockedPublication.Load())
 }

@@ -3,6 +3,7 @@ package owner
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ import (
 const (
 	membershipCheckTimeout  = time.Second
 	membershipCheckInterval = 50 * time.Millisecond
+	// extentCopyTimeout bounds the wait for running copies. Under steady pushes, a slow replica always lacks the newest extents.
+	extentCopyTimeout = 3 * time.Second
 )
 
 // GuardMembership runs change, which makes resultingVoters the voters of shard, if they are copies.
@@ -29,9 +32,13 @@ func (s *Service) GuardMembership(ctx context.Context, shard model.ShardID, resu
 	if err != nil {
 		return err
 	}
+	// This first check blocks no push, and fails if a replica is unreachable, failing or far behind.
+	if err := l.checkCopies(ctx, resultingVoters); err != nil {
+		return err
+	}
 	l.shard.membershipMutex.Lock()
 	defer l.shard.membershipMutex.Unlock()
-	if err := l.checkCopies(ctx, resultingVoters); err != nil {
+	if err := l.checkCopiesUpTo(ctx, resultingVoters, math.MaxUint64); err != nil {
 		return err
 	}
 	return change()
@@ -44,7 +51,11 @@ func (s *Service) CheckPromotion(ctx context.Context, shard model.ShardID, learn
 	if err != nil {
 		return err
 	}
-	reports, err := l.collectStatus(ctx, []model.NodeID{learner})
+	appliedIndex, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetAppliedIndex)
+	if err != nil {
+		return err
+	}
+	reports, err := l.waitForExtents(ctx, []model.NodeID{learner}, appliedIndex)
 	if err == nil && !reports[0].Complete && !reports[0].IsStalled {
 		return status.Errorf(status.Unavailable, "node %s is still copying the packs of shard %d", s.config.Directory.GetNodeName(learner), shard)
 	}
@@ -71,8 +82,17 @@ func (s *Service) getShardLeader(shard model.ShardID) (leader, error) {
 }
 
 // checkCopies succeeds if every voter is a copy, except for a minority that lacks the disk space.
+// It does not require the extents that are published after the call.
 func (l leader) checkCopies(ctx context.Context, voters []model.NodeID) error {
-	reports, err := l.collectStatus(ctx, voters)
+	appliedIndex, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetAppliedIndex)
+	if err != nil {
+		return err
+	}
+	return l.checkCopiesUpTo(ctx, voters, appliedIndex)
+}
+
+func (l leader) checkCopiesUpTo(ctx context.Context, voters []model.NodeID, requiredIndex uint64) error {
+	reports, err := l.waitForExtents(ctx, voters, requiredIndex)
 	if err != nil {
 		return err
 	}
@@ -81,6 +101,29 @@ func (l leader) checkCopies(ctx context.Context, voters []model.NodeID) error {
 		return status.Errorf(status.Unavailable, "the voters of shard %d do not hold every published pack yet", l.shard.id)
 	}
 	return nil
+}
+
+// waitForExtents returns the status of each of nodes, with Complete set if it lacks only extents that were published
+// after requiredIndex. It waits for up to extentCopyTimeout, and only while every incomplete replica is copying.
+func (l leader) waitForExtents(ctx context.Context, nodes []model.NodeID, requiredIndex uint64) ([]replica.Status, error) {
+	for deadline := time.Now().Add(extentCopyTimeout); ; {
+		reports, err := l.collectStatus(ctx, nodes)
+		isCopying, isBlocked := false, false
+		for index := range reports {
+			switch report := &reports[index]; {
+			case report.Complete || report.IsDiskFull:
+			case report.CompleteIndex == 0:
+				isBlocked = true
+			case report.CompleteIndex >= requiredIndex:
+				report.Complete = true
+			default:
+				isCopying = true
+			}
+		}
+		if !isCopying || isBlocked || time.Now().After(deadline) || !wait.Sleep(ctx, membershipCheckInterval) {
+			return reports, err
+		}
+	}
 }
 
 // collectStatus returns the status of each of nodes, once it has applied what this replica has applied.

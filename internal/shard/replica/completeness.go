@@ -26,6 +26,15 @@ func (s *Store) IsStalled(shard model.ShardID) bool {
 	return err == nil && report.IsStalled
 }
 
+// GetCopyProgress returns Status.AppliedIndex and Status.CompleteIndex of this node's replica of shard.
+func (s *Store) GetCopyProgress(shard model.ShardID) (appliedIndex, completeIndex uint64) {
+	report, err := s.getReplicaStatus(context.Background(), &shard)
+	if err != nil {
+		return 0, 0
+	}
+	return report.AppliedIndex, report.CompleteIndex
+}
+
 // GetExtentChangeIndex returns a log index after which this node's replica of shard has applied no
 // entry that requires an extent. A complete replica that has applied it is a copy of this one.
 func (s *Store) GetExtentChangeIndex(shard model.ShardID) uint64 {
@@ -67,8 +76,24 @@ func (s *Store) getReplicaStatus(_ context.Context, shard *model.ShardID) (*Stat
 			report.Complete = report.Complete && (extent.IsLost || !damaged[extent.Extent.ID])
 		})
 	}
+	if !databaseScan.isIncomplete && len(damaged) == 0 && !report.IsDiskFull {
+		report.CompleteIndex = findCompleteIndex(missing)
+	}
 	report.IsStalled = !report.Complete && !databaseScan.isCopying() && !slices.ContainsFunc(missing, uncheckedExtent.isBeingCopied)
 	return report, err
+}
+
+// findCompleteIndex returns Status.CompleteIndex. An extent is published after the entry that opens its stage.
+func findCompleteIndex(missing []uncheckedExtent) (index uint64) {
+	for position, extent := range missing {
+		if !extent.isBeingCopied() {
+			return 0
+		}
+		if stageIndex := extent.Extent.ID.Stage().Index; position == 0 || stageIndex < index {
+			index = stageIndex
+		}
+	}
+	return index
 }
 
 // ListUnavailableExtents returns the extents that are marked as lost, or that this replica has repeatedly failed to copy.

@@ -110,3 +110,36 @@ func TestReplica_acquireWatcher_doesNotWaitForAChangeThatHasHappened(t *testing.
 	f.applyCommand(catalog.Command{Delete: &model.RepoID{}})
 	require.Nil(t, f.acquireWatcher(&model.RepoState{Seq: 1}))
 }
+
+func TestStore_GetCopyProgress_precedesEveryMissingExtent(t *testing.T) {
+	f := newExtentFixture(t)
+	requireCompleteIndex := func(expected uint64, reason string) {
+		t.Helper()
+		appliedIndex, completeIndex := f.store.GetCopyProgress(f.id)
+		require.Equal(t, f.catalog.GetAppliedIndex(), appliedIndex)
+		require.Equal(t, expected, completeIndex, reason)
+	}
+	stages := []model.Stage{f.openStage(), f.openStage(), f.openStage()}
+	for _, stage := range stages {
+		f.commitChange(model.Change{AddedExtents: []model.Extent{{ID: stage.NewExtentID(0)}}}, stage.Index)
+	}
+	requireCompleteIndex(stages[0].Index, "every extent is missing")
+	stored := f.writeFile(stages[0].NewExtentID(0))
+	requireCompleteIndex(stages[1].Index, "the first extent is stored")
+
+	f.databaseScan.isIncomplete = true
+	requireCompleteIndex(0, "a database is missing")
+	f.databaseScan.isIncomplete = false
+
+	failing := stages[2].NewExtentID(0)
+	for range stalledCopyCount {
+		f.extents.recordCopyResult(failing, context.DeadlineExceeded)
+	}
+	requireCompleteIndex(0, "the copy of an extent has stalled")
+	f.writeFile(failing)
+	requireCompleteIndex(stages[1].Index, "the stalled extent is stored")
+
+	_, err := f.config.Extents.Acquire(stored)
+	require.Error(t, err, "the file has no trailer")
+	requireCompleteIndex(0, "an extent is damaged")
+}

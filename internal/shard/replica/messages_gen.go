@@ -168,13 +168,16 @@ func (z *PullExtentCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "AppliedIndex"
-	o = append(o, 0x84, 0xac, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = append(o, 0x85, 0xac, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64, 0x49, 0x6e, 0x64, 0x65, 0x78)
 	o = msgp.AppendUint64(o, z.AppliedIndex)
 	// string "Complete"
 	o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 	o = msgp.AppendBool(o, z.Complete)
+	// string "CompleteIndex"
+	o = append(o, 0xad, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = msgp.AppendUint64(o, z.CompleteIndex)
 	// string "IsStalled"
 	o = append(o, 0xa9, 0x49, 0x73, 0x53, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsStalled)
@@ -214,6 +217,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
+		case "CompleteIndex":
+			z.CompleteIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CompleteIndex")
+				return
+			}
 		case "IsStalled":
 			z.IsStalled, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -240,6 +249,6 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + 13 + msgp.Uint64Size + 9 + msgp.BoolSize + 10 + msgp.BoolSize + 11 + msgp.BoolSize
+	s = 1 + 13 + msgp.Uint64Size + 9 + msgp.BoolSize + 14 + msgp.Uint64Size + 10 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }
