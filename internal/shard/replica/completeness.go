@@ -76,24 +76,30 @@ func (s *Store) getReplicaStatus(_ context.Context, shard *model.ShardID) (*Stat
 			report.Complete = report.Complete && (extent.IsLost || !damaged[extent.Extent.ID])
 		})
 	}
-	if !databaseScan.isIncomplete && len(damaged) == 0 && !report.IsDiskFull {
-		report.CompleteIndex = findCompleteIndex(missing)
+	if !report.Complete && !databaseScan.isIncomplete && !report.IsDiskFull {
+		report.CompleteIndex = findCompleteIndex(missing, damaged)
 	}
 	report.IsStalled = !report.Complete && !databaseScan.isCopying() && !slices.ContainsFunc(missing, uncheckedExtent.isBeingCopied)
 	return report, err
 }
 
 // findCompleteIndex returns Status.CompleteIndex. An extent is published after the entry that opens its stage.
-func findCompleteIndex(missing []uncheckedExtent) (index uint64) {
-	for position, extent := range missing {
+// damaged also has the files whose directory entry is still being synced.
+func findCompleteIndex(missing []uncheckedExtent, damaged map[model.ExtentID]bool) uint64 {
+	var stageIndexes []uint64
+	for _, extent := range missing {
 		if !extent.isBeingCopied() {
 			return 0
 		}
-		if stageIndex := extent.Extent.ID.Stage().Index; position == 0 || stageIndex < index {
-			index = stageIndex
-		}
+		stageIndexes = append(stageIndexes, extent.Extent.ID.Stage().Index)
 	}
-	return index
+	for id := range damaged {
+		stageIndexes = append(stageIndexes, id.Stage().Index)
+	}
+	if len(stageIndexes) == 0 {
+		return 0
+	}
+	return slices.Min(stageIndexes)
 }
 
 // ListUnavailableExtents returns the extents that are marked as lost, or that this replica has repeatedly failed to copy.

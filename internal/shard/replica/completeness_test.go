@@ -141,5 +141,5 @@ func TestStore_GetCopyProgress_precedesEveryMissingExtent(t *testing.T) {
 
 	_, err := f.config.Extents.Acquire(stored)
 	require.Error(t, err, "the file has no trailer")
-	requireCompleteIndex(0, "an extent is damaged")
+	requireCompleteIndex(stages[0].Index, "the first extent is damaged")
 }

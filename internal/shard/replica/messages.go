@@ -21,7 +21,7 @@ type Status struct {
 	AppliedIndex uint64
 	// Complete is set if the replica holds every database, and every extent that is published at AppliedIndex and not lost.
 	Complete bool
-	// CompleteIndex is 0 unless the replica lacks only extents that it is copying. Each of them was published after this log index.
+	// CompleteIndex is 0 unless the replica lacks only extents that it is copying or repairing. Each was published after this log index.
 	// Releases that do not support cluster version 4 omit it.
 	CompleteIndex uint64
 	// IsStalled is set if the replica is not complete, and has repeatedly failed to copy each missing file.
