@@ -239,8 +239,12 @@ func TestDoHTTP_endsIfAProxyStopsForwardingOnlyTheDialsOfOnePair(t *testing.T) {
 // startStalledResponse pauses a proxy during an unbounded response, whose handler returns when a write fails.
 func (n *triangle) startStalledResponse(t *testing.T) (body io.ReadCloser, hasHandlerReturned func() bool) {
 	var hasReturned atomic.Bool
+	paused := make(chan struct{})
+	defer close(paused)
 	n.target.HandleHTTP("POST /unbounded", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		defer hasReturned.Store(true)
+		w.(http.Flusher).Flush()
+		<-paused // A proxy whose write blocks on the unread body would never release its read lock.
 		chunk := make([]byte, 64<<10)
 		for {
 			if _, err := w.Write(chunk); err != nil {
