@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"syscall"
 	"testing"
@@ -92,8 +94,23 @@ func readCounter(t *testing.T, counter prometheus.Counter) int64 {
 	return int64(metric.GetCounter().GetValue())
 }
 
+// connectNodes leaves an idle stream connection from each node to each other one. It makes one handshake at a
+// time, because a burst of them on a busy machine makes established connections time out.
+func connectNodes(t *testing.T, nodes []testNode) {
+	for _, to := range nodes {
+		to.config.Network.HandleHTTP("GET /empty", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		for _, from := range nodes {
+			require.Eventually(t, func() bool {
+				response, err := from.config.Network.DoHTTP(to.config.Network.Self(), httptest.NewRequest(http.MethodGet, "/empty", nil))
+				return err == nil && response.Body.Close() == nil
+			}, time.Minute, time.Millisecond)
+		}
+	}
+}
+
 func TestCache_holderSendsEachByteOnceToAllNodes(t *testing.T) {
 	nodes := startNodes(t, 11)
+	connectNodes(t, nodes)
 	for role, id := range map[string]model.ExtentID{"replica": testStage.NewExtentID(0), "origin": newLocalID(true)} {
 		extent := nodes[0].writeExtent(t, id, testContent)
 		sentBytes := chunkfile.SentBytes.WithLabelValues(role)
