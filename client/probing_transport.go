@@ -39,9 +39,16 @@ func (t probingTransport) isSilent(ctx context.Context, origin string) bool {
 	if err != nil {
 		return false
 	}
-	response, err := t.Transport.RoundTrip(request)
-	if err == nil {
-		response.Body.Close()
+	for { // A dial or a TLS handshake has a shorter timeout.
+		response, err := t.Transport.RoundTrip(request)
+		if err == nil {
+			response.Body.Close()
+		}
+		if !os.IsTimeout(err) {
+			return false
+		}
+		if err := sleepFor(ctx, time.Second); err != nil {
+			return os.IsTimeout(err)
+		}
 	}
-	return os.IsTimeout(err)
 }

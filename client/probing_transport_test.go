@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -40,15 +41,20 @@ func serveSlowCollection(conn net.Conn, pauseTime time.Time) {
 }
 
 func TestClient_CollectGarbage_waitsOnlyForANodeThatAnswersProbes(t *testing.T) {
-	for name, test := range map[string]struct{ pauseDelay, expectedDuration time.Duration }{
-		"paused before": {0, 70*time.Second + collectionDuration},
-		"paused during": {5*time.Minute - time.Second, 6*time.Minute + collectionDuration},
-		"only slow":     {time.Hour, collectionDuration},
+	for name, test := range map[string]struct{ pauseDelay, dialOutage, expectedDuration time.Duration }{
+		"paused before": {0, 0, 70*time.Second + collectionDuration},
+		"paused during": {5*time.Minute - time.Second, 0, 6*time.Minute + collectionDuration},
+		"only slow":     {time.Hour, 0, collectionDuration},
+		"short outage":  {time.Hour, 50 * time.Second, collectionDuration},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				startTime := time.Now()
 				dial := func(_ context.Context, _, address string) (net.Conn, error) {
+					if elapsed := time.Since(startTime); elapsed > 0 && elapsed < test.dialOutage {
+						time.Sleep(10 * time.Second) // Like the timeout of a TLS handshake.
+						return nil, os.ErrDeadlineExceeded
+					}
 					pauseTime := startTime.Add(time.Hour)
 					if strings.HasPrefix(address, "n0.") {
 						pauseTime = startTime.Add(test.pauseDelay)

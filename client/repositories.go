@@ -24,17 +24,20 @@ func (c *Client) ForkRepository(ctx context.Context, parent string, input api.Fo
 
 // GetRepository returns the repository name.
 func (c *Client) GetRepository(ctx context.Context, name string) (*api.Repository, error) {
-	repository, err := getJSON[api.Repository](ctx, c, buildRepositoryPath(name), nil)
-	// A node of release 5c1499f ignores api.RepositoryIDHeader.
+	return c.checkRepositoryID(getJSON[api.Repository](ctx, c, buildRepositoryPath(name), nil))
+}
+
+// checkRepositoryID compares the id in a response, because a node of release 5c1499f ignores api.RepositoryIDHeader.
+func (c *Client) checkRepositoryID(repository *api.Repository, err error) (*api.Repository, error) {
 	if err == nil && c.repositoryID != "" && !strings.EqualFold(repository.ID, c.repositoryID) {
-		return nil, &Error{Code: CodeNotFound, Message: fmt.Sprintf("repository %s has id %s: expected %s", name, repository.ID, c.repositoryID)}
+		return nil, &Error{Code: CodeNotFound, Message: fmt.Sprintf("repository %s has id %s: expected %s", repository.Name, repository.ID, c.repositoryID)}
 	}
 	return repository, err
 }
 
 // UpdateRepository changes the settings of the repository name.
 func (c *Client) UpdateRepository(ctx context.Context, name string, input api.UpdateRequest) (*api.Repository, error) {
-	return mutateJSON[api.Repository](ctx, c, http.MethodPatch, buildRepositoryPath(name), input)
+	return c.checkRepositoryID(mutateJSON[api.Repository](ctx, c, http.MethodPatch, buildRepositoryPath(name), input))
 }
 
 // DeleteRepository deletes the repository name. Its forks are not affected.

@@ -11,4 +11,5 @@ All seven commands then succeeded after 11 s.
 
 **Test:** `TestClient_triesThreeURLsAfterASlowFailure`.
 
-**Cost:** With three or more URLs, a command on a shard without a leader fails after about 30 s instead of 10.
+**Cost:** With three or more URLs, a command on a shard without a leader fails after about 30 s instead of 10. A backup, which repeats its calls, stops after 234 s instead of 75 s, as an independent model-run test measured.
+Bounding those repetitions by time was rejected, because one of them can copy a large repository for minutes before a failover interrupts it.

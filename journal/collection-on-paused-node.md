@@ -6,8 +6,10 @@
 
 **Cause:** Both calls can take minutes, so they had no timeout for the response header. Nothing told a paused node from a busy one.
 
-**Fix:** While such a call waits, the client requests `/healthz` every 10 s. If one request times out, the attempt fails and is repeated on the next URL, a collection with the same idempotency key.
+**Fix:** While such a call waits, the client requests `/healthz` every 10 s. If that stays unanswered for a minute, the attempt fails and is repeated on the next URL, a collection with the same idempotency key.
 `repo gc` then succeeded after 70 s.
+
+The first version took any timeout for that minute, so over HTTPS a pause of 25 s failed a collection at the timeout of the handshake. An independent model-run test of the fix found that.
 
 **Test:** `TestClient_CollectGarbage_waitsOnlyForANodeThatAnswersProbes`.
 

@@ -21,9 +21,8 @@ func TestUpgrade_knownIssueImportThroughAReleasedNodeChangesTheRepositoryThatToo
 	t.Parallel()
 	d, source := startReleasedNode(t), testcluster.NewWorkTree(t)
 	source.CommitFile("a", nil)
-	// runReplacedImport replaces the repository before the first request for which isTrigger returns true.
-	// It returns the refs of the replacement.
-	runReplacedImport := func(name string, isTrigger func(*http.Request) bool) string {
+	// runImport replaces the repository before the first request for which isTrigger returns true. The import must fail.
+	runImport := func(name string, isTrigger func(*http.Request) bool) {
 		var replacement sync.Once
 		proxyURL := d.startProxy(func(request *http.Request, _ []byte) bool {
 			if isTrigger(request) {
@@ -40,6 +39,10 @@ func TestUpgrade_knownIssueImportThroughAReleasedNodeChangesTheRepositoryThatToo
 		require.Error(t, err, "%s", output)
 		require.Contains(t, string(output), "was deleted or expired during the import")
 		require.NotContains(t, string(output), "repo delete")
+	}
+	// runReplacedImport returns the refs of the replacement, whose settings must be unchanged.
+	runReplacedImport := func(name string, isTrigger func(*http.Request) bool) string {
+		runImport(name, isTrigger)
 		var current api.Repository
 		d.node.Call(http.MethodGet, "/v1/repos/"+name, nil, &current)
 		require.Empty(t, current.Labels)
@@ -51,6 +54,10 @@ func TestUpgrade_knownIssueImportThroughAReleasedNodeChangesTheRepositoryThatToo
 	d.node.CreateRepository("team/before-push")
 	var requestCount atomic.Int32
 	require.Empty(t, runReplacedImport("team/before-push", func(*http.Request) bool { return requestCount.Add(1) == 2 }))
+
+	d.node.CreateRepository("team/before-settings")
+	var patchCount atomic.Int32
+	runImport("team/before-settings", func(request *http.Request) bool { return request.Method == http.MethodPatch && patchCount.Add(1) == 2 })
 
 	d.node.CreateRepository("team/during-push")
 	refs := runReplacedImport("team/during-push", isAdvertisement)
