@@ -41,7 +41,12 @@ func (n *Network) GetHandshakeCounts() HandshakeCounts {
 
 // waitInHandshakeQueue returns after the earlier handshakes have started and the runnable goroutines have run.
 func (n *Network) waitInHandshakeQueue(ctx context.Context) error {
-	defer time.AfterFunc(maxQueueDelay, func() { n.delayedCount.Add(1) }).Stop()
+	delayTimer := time.AfterFunc(maxQueueDelay, func() { n.delayedCount.Add(1) })
+	defer func() {
+		if !delayTimer.Stop() {
+			n.backlogTime.Store(new(time.Now()))
+		}
+	}()
 	select {
 	case n.handshakeSlots <- struct{}{}:
 	case <-ctx.Done():
@@ -50,6 +55,12 @@ func (n *Network) waitInHandshakeQueue(ctx context.Context) error {
 	runtime.Gosched()
 	<-n.handshakeSlots
 	return nil
+}
+
+// hasHandshakeBacklog reports whether a delayed handshake has left the queue within relayTimeout.
+func (n *Network) hasHandshakeBacklog() bool {
+	last := n.backlogTime.Load()
+	return last != nil && time.Since(*last) < relayTimeout
 }
 
 // secureDialed is the client side of a handshake. It closes conn on failure.

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
@@ -65,7 +64,9 @@ type Network struct {
 	handshakeSlots                           chan struct{}
 	dialProblems                             chan model.NodeID
 	dialedCount, acceptedCount, delayedCount atomic.Uint64
-	unverified                               unverifiedConnections
+	// backlogTime is when a handshake last left the queue after more than maxQueueDelay.
+	backlogTime atomic.Pointer[time.Time]
+	unverified  unverifiedConnections
 
 	mutex sync.Mutex
 	conns map[*Conn]struct{} // nil after Close
@@ -103,7 +104,7 @@ func NewNetwork(config Config) (*Network, error) {
 	getStreamCountsMethod.Handle(n.mux, n.streams.handleGetStreamCounts)
 	resetStreamMethod.Handle(n.mux, n.streams.handleResetStream)
 	checkTargetMethod.Handle(n.mux, n.handleCheckTarget)
-	pingMethod.HandleInline(n.mux, func(*msgp.Raw) *msgp.Raw { return nil })
+	pingMethod.HandleInline(n.mux, n.handlePing)
 	return n, nil
 }
 
