@@ -69,7 +69,7 @@ func (c *creation) describeAncestor(ctx context.Context, id, fork model.RepoID) 
 // unless the translated record fork has a layer of them.
 func (r *restoration) translateCopySources(ctx context.Context, sources []model.CopySource, fork *model.Repository) (translated []model.CopySource, err error) {
 	for _, source := range sources {
-		outcome, err := r.importOnce(ctx, source.ID, source.Name)
+		outcome, err := r.importDependency(ctx, source.ID, source.Name)
 		if err != nil {
 			return nil, err
 		}

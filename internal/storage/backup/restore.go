@@ -78,6 +78,8 @@ type importOutcome struct {
 	ParentID model.RepoID
 	// Failure is empty, or why those forks cannot be restored.
 	Failure string
+	// IsTransient is set if a repetition of the restore may succeed. Even forks that need no layer then wait for it, to get their link.
+	IsTransient bool
 }
 
 // inheritedFailure is the importOutcome.Failure of an ancestor.
@@ -245,6 +247,15 @@ func (r *restoration) importOnce(ctx context.Context, id model.RepoID, defaultNa
 	return outcome, r.outcomes.putValue(string(id[:]), encodeValue(outcome))
 }
 
+// importDependency is importOnce for a repository that another one refers to, which inherits a transient failure.
+func (r *restoration) importDependency(ctx context.Context, id model.RepoID, defaultName string) (*importOutcome, error) {
+	outcome, err := r.importOnce(ctx, id, defaultName)
+	if err == nil && outcome.IsTransient {
+		return nil, clusterError{inheritedFailure(outcome.Failure)}
+	}
+	return outcome, err
+}
+
 // recordFailure returns the importOutcome.Failure, or cause if that is not confined to one repository and its forks.
 func (r *restoration) recordFailure(call *backupapi.BeginCall, cause error) (failure string, err error) {
 	inherited, isInherited := errors.AsType[inheritedFailure](cause)
@@ -255,7 +266,7 @@ func (r *restoration) recordFailure(call *backupapi.BeginCall, cause error) (fai
 		if call.IsPublished {
 			report.addFailure(call.Name, cause.Error())
 		}
-		if isClusterError(cause) {
+		if isClusterError(cause) && !isInherited {
 			r.clusterFailureCount++
 		}
 		if r.clusterFailureCount >= maxConcurrentImports {
@@ -314,7 +325,7 @@ func (r *restoration) translateRecord(ctx context.Context, record model.Reposito
 	for _, snapshots := range []*[]model.Snapshot{&record.State.Lineage.Ancestors, &record.State.Lineage.Flattened} {
 		*snapshots = slices.Clone(*snapshots)
 		for index, snapshot := range *snapshots {
-			ancestor, err := r.importOnce(ctx, snapshot.Repo, "")
+			ancestor, err := r.importDependency(ctx, snapshot.Repo, "")
 			if err != nil {
 				return nil, err
 			} else if ancestor.Failure != "" {
@@ -333,7 +344,7 @@ func (r *restoration) translateRecord(ctx context.Context, record model.Reposito
 	if record.ParentID.IsZero() {
 		return &record, nil
 	}
-	parent, err := r.importOnce(ctx, record.ParentID, record.ParentName)
+	parent, err := r.importDependency(ctx, record.ParentID, record.ParentName)
 	if err != nil {
 		return nil, err
 	}

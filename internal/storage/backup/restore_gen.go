@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *importOutcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "ParentID"
-	o = append(o, 0x82, 0xa8, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74, 0x49, 0x44)
+	o = append(o, 0x83, 0xa8, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74, 0x49, 0x44)
 	o, err = z.ParentID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ParentID")
@@ -20,6 +20,9 @@ func (z *importOutcome) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Failure"
 	o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
 	o = msgp.AppendString(o, z.Failure)
+	// string "IsTransient"
+	o = append(o, 0xab, 0x49, 0x73, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x69, 0x65, 0x6e, 0x74)
+	o = msgp.AppendBool(o, z.IsTransient)
 	return
 }
 
@@ -53,6 +56,12 @@ func (z *importOutcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Failure")
 				return
 			}
+		case "IsTransient":
+			z.IsTransient, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsTransient")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -67,6 +76,6 @@ func (z *importOutcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *importOutcome) Msgsize() (s int) {
-	s = 1 + 9 + z.ParentID.Msgsize() + 8 + msgp.StringPrefixSize + len(z.Failure)
+	s = 1 + 9 + z.ParentID.Msgsize() + 8 + msgp.StringPrefixSize + len(z.Failure) + 12 + msgp.BoolSize
 	return
 }

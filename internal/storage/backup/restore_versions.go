@@ -39,6 +39,7 @@ func (r *restoration) importIntactVersions(ctx context.Context, call backupapi.B
 		}
 	}
 	var err error
+	outcome.IsTransient = isTransient(cause)
 	outcome.Failure, err = r.recordFailure(&call, cmp.Or(context.Cause(ctx), cause))
 	if err == nil && source != nil && len(call.SharedVersions) > 0 && !isClusterError(cause) {
 		return r.importSharedVersions(ctx, call)
@@ -62,10 +63,10 @@ func (r *restoration) importUnwrittenRepository(ctx context.Context, call backup
 	call.Key[0]++ // A BeginCall releases the imports that have its key.
 	call.SharedVersions = nil
 	published, err := r.importIntactVersions(ctx, call, source)
-	if err != nil {
-		return nil, err
+	if err != nil || published.IsTransient {
+		return published, err
 	}
-	return &importOutcome{ParentID: cmp.Or(published.ParentID, shared.ParentID), Failure: shared.Failure}, nil
+	return &importOutcome{ParentID: cmp.Or(published.ParentID, shared.ParentID), Failure: shared.Failure, IsTransient: shared.IsTransient}, nil
 }
 
 // selectIntactVersions returns the intact ones of call.SharedVersions, and adds the others to r.damagedVersions.

@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/client"
+	"gitfleet/internal/shard/backupapi"
+	"gitfleet/internal/storage/backup"
+	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/knownbug"
+)
+
+// backUpLayerlessFork backs up a chain of three repositories, of which team/middle inherits no layer of team/base.
+func backUpLayerlessFork(t *testing.T) *fixture {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.Nodes[0].CreateRepository("team/base")
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/middle"})
+	f.commitFile("team/base", 20*rowBytes)
+	f.commitFile("team/middle", inlineBytes)
+	f.forkRepository("team/middle", api.ForkRequest{Name: "team/task"})
+	f.createBackup(f.admin)
+	return f
+}
+
+func TestRestore_linksForksToAParentWhoseShardWasUnavailableAtFirst(t *testing.T) {
+	f, options := backUpLayerlessFork(t), backup.RestoreOptions{Selection: "team", NewName: "copy"}
+	first := f.restoreBackup(interceptedCluster{f.admin, func(operation string, message []byte, forward func() error) error {
+		var call backupapi.BeginCall
+		if _, err := call.UnmarshalMsg(message); operation == backupapi.BeginOperation && err == nil && call.Name == "copy/base" {
+			return &client.Error{Message: "shard 1 is unavailable", StatusCode: http.StatusServiceUnavailable, Retryable: true}
+		}
+		return forward()
+	}}, options)
+	require.Zero(t, f.restoreBackup(f.admin, options).FailedCount)
+	require.EqualValues(t, f.getRepository("copy/base").ID, f.getRepository("copy/middle").ParentID)
+	require.EqualValues(t, f.getRepository("copy/middle").ID, f.getRepository("copy/task").ParentID)
+	f.requireIntact("copy/task", f.listRefs("team/task"))
+	require.Len(t, first.Failures, 3)
+	for _, failure := range first.Failures {
+		require.Contains(t, failure.Error, "shard 1 is unavailable")
+	}
+}
+
+func TestRestore_linksForksToAParentWhoseBackupWasDamagedAtFirst(t *testing.T) {
+	f, options := backUpLayerlessFork(t), backup.RestoreOptions{Selection: "team", NewName: "copy"}
+	var bundlePath string
+	var bundleSize int64
+	require.NoError(t, filepath.Walk(f.directory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Size() > bundleSize {
+			bundlePath, bundleSize = path, info.Size()
+		}
+		return err
+	}))
+	filetest.FlipBit(t, bundlePath, bundleSize/2) // The pack of team/base is almost all of the bundle.
+	first := f.restoreBackup(f.admin, options)
+	require.EqualValues(t, 2, first.RestoredCount, "%v", first.Failures)
+	filetest.FlipBit(t, bundlePath, bundleSize/2)
+	require.EqualValues(t, 1, f.restoreBackup(f.admin, options).RestoredCount)
+	parent, fork := f.getRepository("copy/base"), f.getRepository("copy/middle")
+	knownbug.ExpectFailure(t, "a fork that is restored before its damaged parent is not linked to it", func(t require.TestingT) {
+		require.EqualValues(t, parent.ID, fork.ParentID)
+	})
+}
