@@ -5,10 +5,12 @@
   `GET forks` and `retaining_forks` then omitted them, although two served a pruned secret. No ref or object was lost.
 - **Cause:** A fork failed with an ancestor whose layer it needs, but took a failed parent for a deleted one. The sources of copied objects had the same mistake.
 - **Fix:** A repository now fails with any ancestor, parent or source of copies whose failure is transient, so the repetition restores both.
-- **Cost:** Those forks wait for the repetition.
+- **Cost:** Those forks wait for the repetition, as an independent model-run test of the fix showed also for a parent that was purged before the backup, if the shard of its name fails during the restore.
+  They also fail with a parent for which the cluster lacks disk space. A restore that selects such a fork by name succeeds.
 - **Test:** `TestRestore_linksForksToAParentWhoseShardWasUnavailableAtFirst`.
 
-## Open: a parent whose backup is damaged at first
+## Open: a parent that fails for another reason at first
 
-A bundle that is absent or damaged for a while looks like one that is lost. Failing the forks would keep intact repositories from ever being restored, and a restore never changes an existing one,
-so nothing was built. Purge such forks and restore again. `TestRestore_linksForksToAParentWhoseBackupWasDamagedAtFirst` is expected to fail.
+That test also showed the lost link, even for forks with a layer of the parent, if the parent's name was taken at first, and for a parent that a proxy rejected with 413.
+Such a failure can be permanent, and so can a bundle that is absent or damaged. Failing the forks would keep intact repositories from ever being restored, and a restore never changes an existing one,
+so nothing was built. Purge such forks and restore again. `TestRestore_linksForksToAParentWhoseBackupWasDamagedAtFirst` and `TestRestore_linksForksToAParentWhoseNameWasTakenAtFirst` are expected to fail.

@@ -68,3 +68,15 @@ func TestRestore_linksForksToAParentWhoseBackupWasDamagedAtFirst(t *testing.T) {
 		require.EqualValues(t, parent.ID, fork.ParentID)
 	})
 }
+
+func TestRestore_linksForksToAParentWhoseNameWasTakenAtFirst(t *testing.T) {
+	f, options := backUpLayerlessFork(t), backup.RestoreOptions{Selection: "team", NewName: "copy"}
+	f.Nodes[0].CreateRepository("copy/middle")
+	require.EqualValues(t, 2, f.restoreBackup(f.admin, options).RestoredCount)
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), "copy/middle"))
+	require.EqualValues(t, 1, f.restoreBackup(f.admin, options).RestoredCount)
+	parent, fork := f.getRepository("copy/middle"), f.getRepository("copy/task")
+	knownbug.ExpectFailure(t, "a fork that is restored while its parent's name is taken is not linked to it", func(t require.TestingT) {
+		require.EqualValues(t, parent.ID, fork.ParentID)
+	})
+}

@@ -58,6 +58,11 @@ func TestUpgrade_knownIssueImportThroughAReleasedNodeChangesTheRepositoryThatToo
 	d.node.CreateRepository("team/before-settings")
 	var patchCount atomic.Int32
 	runImport("team/before-settings", func(request *http.Request) bool { return request.Method == http.MethodPatch && patchCount.Add(1) == 2 })
+	var replacement api.Repository
+	d.node.Call(http.MethodGet, "/v1/repos/team/before-settings", nil, &replacement)
+	knownbug.ExpectFailure(t, "an import through a node of 5c1499f changes the settings of the repository that took its name", func(t require.TestingT) {
+		require.Empty(t, replacement.Labels)
+	})
 
 	d.node.CreateRepository("team/during-push")
 	refs := runReplacedImport("team/during-push", isAdvertisement)

@@ -41,12 +41,7 @@ func (n *Network) GetHandshakeCounts() HandshakeCounts {
 
 // waitInHandshakeQueue returns after the earlier handshakes have started and the runnable goroutines have run.
 func (n *Network) waitInHandshakeQueue(ctx context.Context) error {
-	delayTimer := time.AfterFunc(maxQueueDelay, func() { n.delayedCount.Add(1) })
-	defer func() {
-		if !delayTimer.Stop() {
-			n.backlogTime.Store(new(time.Now()))
-		}
-	}()
+	defer time.AfterFunc(maxQueueDelay, func() { n.delayedCount.Add(1) }).Stop()
 	select {
 	case n.handshakeSlots <- struct{}{}:
 	case <-ctx.Done():
@@ -55,12 +50,6 @@ func (n *Network) waitInHandshakeQueue(ctx context.Context) error {
 	runtime.Gosched()
 	<-n.handshakeSlots
 	return nil
-}
-
-// hasHandshakeBacklog reports whether a delayed handshake has left the queue within relayTimeout.
-func (n *Network) hasHandshakeBacklog() bool {
-	last := n.backlogTime.Load()
-	return last != nil && time.Since(*last) < relayTimeout
 }
 
 // secureDialed is the client side of a handshake. It closes conn on failure.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
@@ -64,9 +65,7 @@ type Network struct {
 	handshakeSlots                           chan struct{}
 	dialProblems                             chan model.NodeID
 	dialedCount, acceptedCount, delayedCount atomic.Uint64
-	// backlogTime is when a handshake last left the queue after more than maxQueueDelay.
-	backlogTime atomic.Pointer[time.Time]
-	unverified  unverifiedConnections
+	unverified                               unverifiedConnections
 
 	mutex sync.Mutex
 	conns map[*Conn]struct{} // nil after Close
@@ -104,7 +103,7 @@ func NewNetwork(config Config) (*Network, error) {
 	getStreamCountsMethod.Handle(n.mux, n.streams.handleGetStreamCounts)
 	resetStreamMethod.Handle(n.mux, n.streams.handleResetStream)
 	checkTargetMethod.Handle(n.mux, n.handleCheckTarget)
-	pingMethod.HandleInline(n.mux, n.handlePing)
+	pingMethod.HandleInline(n.mux, func(*msgp.Raw) *msgp.Raw { return nil })
 	return n, nil
 }
 

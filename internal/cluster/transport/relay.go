@@ -36,9 +36,6 @@ var (
 	pingMethod        = NewMethod[msgp.Raw, msgp.Raw](170)
 )
 
-// backlogResponse is the response of pingMethod from a node that has a handshake backlog. Any other node sends nil.
-var backlogResponse = msgp.Raw(msgp.AppendBool(nil, true))
-
 var errNoRelay = errors.New("no other node is connected")
 
 // ChooseConnectedPeers returns up to maxCount random nodes that have a direct connection to this one.
@@ -103,32 +100,17 @@ func (n *Network) dialThroughRelay(ctx context.Context, relay, target model.Node
 	return n.dial(ctx, destination{node: target, relay: relay}, protocol)
 }
 
-func (n *Network) handlePing(*msgp.Raw) *msgp.Raw {
-	if n.hasHandshakeBacklog() {
-		return new(slices.Clone(backlogResponse))
-	}
-	return nil
-}
-
-// handleCheckTarget fails if this node has evidence that the target does not answer, or would delay a
-// relayed handshake too. It never dials, because a failure would make it ask further relays.
+// handleCheckTarget fails if this node has evidence that the target does not answer. It never dials,
+// because a failure would make it ask further relays.
 func (n *Network) handleCheckTarget(ctx context.Context, request *msgp.Number) (*msgp.Raw, error) {
 	id, _ := request.Uint() // Any other number is no node's id.
 	target := n.getPeer(model.NodeID(id))
-	if own := target.current.Load(); own != nil && own.dialEnded != nil && own.conn.isOpen() && !target.isConnected() {
-		if waitForDial(ctx, own.dialEnded, own.dialStart.Add(own.waitDuration)); !target.isConnected() {
-			return nil, status.Errorf(status.Unavailable, "its dial to node %v has not succeeded either", id)
-		}
-	}
 	conn, current := target.newest.Load(), target.current.Load()
 	if current.isUsable() || current != nil && conn == nil {
 		conn = current.conn
 	}
 	if target.isConnected() {
-		// A refusal is an answer too, and silence closes conn.
-		if response, _ := pingMethod.Call(ctx, conn, &msgp.Raw{}); response != nil && slices.Equal(*response, backlogResponse) {
-			return nil, status.Errorf(status.Unavailable, "node %v has a backlog of handshakes", id)
-		}
+		_, _ = pingMethod.Call(ctx, conn, &msgp.Raw{}) // A refusal is an answer too, and silence closes conn.
 	}
 	if conn != nil && conn.hasClosedSince(time.Now().Add(-suspicionPeriod)) {
 		return nil, status.Errorf(status.Unavailable, "its connection to node %v has failed too: %v", id, context.Cause(conn.lifetime))
