@@ -139,6 +139,7 @@ func TestStore_GetCopyProgress_precedesEveryMissingExtent(t *testing.T) {
 	f.writeFile(failing)
 	requireCompleteIndex(stages[1].Index, "the stalled extent is stored")
 
+	f.extents.recordCopyResult(stored, nil) // Otherwise it would also count as missing.
 	_, err := f.config.Extents.Acquire(stored)
 	require.Error(t, err, "the file has no trailer")
 	requireCompleteIndex(stages[0].Index, "the first extent is damaged")

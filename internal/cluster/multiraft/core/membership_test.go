@@ -1,10 +1,12 @@
 package core
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -27,6 +29,31 @@ func TestChangeMembership_promotesOnlyACaughtUpLearner(t *testing.T) {
 	learner.isSyncPaused = false
 	g.runUntilIdle()
 	leader.changeRole(Promote, learner).requireSuccess()
+}
+
+// isEverCaughtUp writes at every tick, and reports whether a learner whose syncs take delayTicks counts as caught up once they lag.
+func isEverCaughtUp(t *testing.T, delayTicks int) (isCaughtUp bool) {
+	g, leader, _, _ := startThreeVoters(t)
+	learner := g.addLearner()
+	learner.isSyncPaused = true
+	var endOffsets []uint64
+	for tick := range longTicks {
+		leader.proposeValue("a").requireSuccess()
+		if endOffsets = append(endOffsets, learner.node.GetEndOffset()); tick >= delayTicks {
+			learner.node.ReportSynced(endOffsets[tick-delayTicks])
+		}
+		g.runTicks(1)
+		isCaughtUp = isCaughtUp || tick > 2*delayTicks+2*HeartbeatTicks && slices.Contains(leader.GetStatus().CaughtUp, learner.id)
+	}
+	return isCaughtUp
+}
+
+func TestGetStatus_listsALearnerWithSlowSyncsAsCaughtUpUnderSteadyWrites(t *testing.T) {
+	require.True(t, isEverCaughtUp(t, HeartbeatTicks))
+	isCaughtUp := isEverCaughtUp(t, 3*HeartbeatTicks)
+	knownbug.ExpectFailure(t, "a learner whose syncs take two heartbeats is not promoted under steady writes", func(t require.TestingT) {
+		require.True(t, isCaughtUp)
+	})
 }
 
 func TestChangeMembership_admitsNoEntryWhileTwoVotersBecomeThreeOrBack(t *testing.T) {
