@@ -30,7 +30,7 @@ Every test was read for races and timing assumptions, and then run under stress:
 | The CPU meter counted nothing for a new process. | Its clock was still 0, which meant unreadable. | A readable clock counts as at least 1 ns. |
 | The request log named another owner than the test expected. | The first election had chosen a follower, and the planner moved the leadership during the test. | Test clusters start balanced. |
 | The mixed scenario reported three of its four clones. | Without a warm-up, the first clone could finish before the window opened. | The heavy work waits for the window. |
-| `TestService_StopIfDuplicate_findsProcessAtItsAdvertisedAddress` failed in 3 and `TestService_DiscoverMap_givesTheMapToAnEmptySeed` in 2 of 97 runs on overloaded cores, each time with `-race`. | Each made one call on a new connection, and the TLS handshake exceeded the timeout of about 1 s. A node repeats these calls in its next round. | The first test connects before the round that it checks, and the second repeats the call until it succeeds. |
+| `TestService_StopIfDuplicate_findsProcessAtItsAdvertisedAddress` failed in 3 and `TestService_DiscoverMap_givesTheMapToAnEmptySeed` in 2 of 97 runs on overloaded cores, each time with `-race`. | Each made one call on a new connection, and the TLS handshake exceeded the timeout of about 1 s. A node repeats these calls in its next round. | Both connect before the call that they check. So does `TestClient_Initialize_changesNothingIfTooManyNodesOrAllSeedsAreAbsent`, which exceeded its timeout in 1 of 100 runs. |
 | `TestCache_holderSendsEachByteOnceToAllNodes` counted too many bytes in 2 of 33 runs on overloaded cores, each time with `-race`. | During the burst of handshakes, connections timed out. A chunk that is sent again after a timeout of the holder is not always a counted failure of a peer. | The nodes connect one at a time before the reads. Under equal load, peers timed out in 28 of 112 reads of an extent before and in 0 of 71 after. With 24 copies of the test on 9 cores, 1 of 18 runs still fails (6 of 44 before). |
 | None; found by reading. | In-process clusters shared one secret, so a reused ephemeral port could connect two tests. | A secret for each cluster. |
 | None; found by reading. | An fsync of 1.5 s moves a leader, and the Raft tests assume that only they do. | Their logs are on tmpfs. |

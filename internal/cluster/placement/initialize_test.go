@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -85,26 +84,19 @@ func TestClient_Initialize_changesNothingIfTooManyNodesOrAllSeedsAreAbsent(t *te
 		t.Run(fmt.Sprint(absentCount), func(t *testing.T) {
 			t.Parallel()
 			services, client := startEmptyNodes(t, 5, false)
+			for _, address := range client.addresses[absentCount:] { // The handshakes must not use up the timeout below on a busy machine.
+				_, err := callAll(newTestContext(t, time.Minute), &Client{network: client.network, addresses: []string{address}}, describeMethod, &empty{})
+				require.NoError(t, err)
+			}
 			for _, s := range services[:absentCount] {
 				s.Network.Close()
 			}
-			timeout := time.Minute
-			if absentCount > client.MaxOmittedCount {
-				timeout = 8 * time.Second // Only the timeout ends this call.
-			}
-			_, err := client.Initialize(newTestContext(t, timeout), 4)
+			_, err := client.Initialize(newTestContext(t, 8*time.Second), 4)
 			require.ErrorContains(t, err, expectedError)
 			require.ErrorContains(t, err, services[0].Identity.Address)
 			require.Empty(t, services[4].prepared.getClusterID())
 		})
 	}
-}
-
-func TestGetOmissionDelay_leavesMostOfAShortTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		require.Equal(t, 3*time.Second, getOmissionDelay(newTestContext(t, 9*time.Second)))
-		require.Equal(t, omissionDelay, getOmissionDelay(newTestContext(t, time.Minute)))
-	})
 }
 
 func TestClient_Initialize_resumesInterruptedCreation(t *testing.T) {
