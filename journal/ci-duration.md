@@ -14,6 +14,4 @@
 - **Rejected:** `t.Parallel` in `internal/worker/actor`. Its slow tests share the heap statistics, the garbage collector and a package variable.
   Nor do more clusters run at once, because they share one disk.
 - **Check:** With stub commands, a failure of each of the 16 commands made the script fail.
-- **Result:** These changes should save 9 to 11 minutes, by the times above. That is an estimate.
-  A run on 19 cores at a load average of about 140 passed up to `test/faults`, and was stopped there. Its race run of `internal/worker/actor` took 506 s,
-  and ended 2.5 minutes before the packages under `test` began.
+- **Result:** A full run on b767599 took 34 minutes with a warm build cache, on cores that it shared with other tests.

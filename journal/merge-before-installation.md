@@ -8,7 +8,7 @@
 although no replica had yet synced and renamed the file. Each retry copied the pack again and lost the same race.
 
 **Fix:** The worker first waits until its node has installed the pack. This is the only place that opens a followed extent: a push reads it only after the owner has waited for the copy.
-Both testers' scripts then passed at 50 ms.
+The scripts of both tests then passed at 50 ms.
 
 **Test:** `TestMerge_waitsForTheInstallationOfItsSourcePack`.
 

@@ -2,6 +2,23 @@
 
 [Testing](../docs/testing.md) describes the fault harness and the simulation.
 
+## The check on b767599
+
+That commit still had the [change of relays](relays-lengthen-handshake-queue.md) that was then undone. The harness ran seed 4101 with all 56 kinds of fault on eight cores that it shared with other work, and **failed**.
+Under `overload`, 3,705 pushes reached their client's timeout of 30 s, and the search for a linearization of the repository that the bursts share timed out. So that repository's history is undecided.
+No other check of the 1,362,007 operations had a violation.
+
+`overload` alone was then run for comparison:
+
+| Cores | 5a15ead | 51943bc |
+| --- | --- | --- |
+| Four, with eight busy loops | Failed likewise | Failed likewise |
+| Eight, partly beside other tests | Passed | Failed likewise |
+| Eight idle ones | Passed twice | Passed twice |
+
+The timeout covers a whole command, including the workload's own wait until every client has its advertisement. In three instrumented runs on starved cores, the pushes that timed out had on average spent 7 to 13 s
+on the advertisement and 11 to 16 s in that wait, which left 5 to 11 s for the node. The test was not changed.
+
 ## The check on d36c303
 
 The runs shared one machine with 32 cores, whose load average was between 12 and 70.
