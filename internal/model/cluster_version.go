@@ -12,10 +12,12 @@ const (
 	ClusterVersion2 ClusterVersion = 2
 	// ClusterVersion3 is the version of release 5c1499f.
 	ClusterVersion3 ClusterVersion = 3
-	// ClusterVersion4 is described in docs/formats.md.
+	// ClusterVersion4 is the version of release 06eae7c.
 	ClusterVersion4 ClusterVersion = 4
+	// ClusterVersion5 is described in docs/formats.md.
+	ClusterVersion5 ClusterVersion = 5
 	// SupportedClusterVersion is the highest version that this release reads.
-	SupportedClusterVersion = ClusterVersion4
+	SupportedClusterVersion = ClusterVersion5
 )
 
 // Normalize returns ClusterVersion1 for the zero value of an omitted field, and otherwise v.

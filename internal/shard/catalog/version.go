@@ -51,17 +51,32 @@ var version3Keys = strings.Fields(`
 	hc.e ct ct.r ct.c ct.h
 `)
 
+// version4Keys lists the keys that cluster version 4 added to version3Keys. It never changes either.
+var version4Keys = strings.Fields(`
+	i.t i.x sp uw tk ps ps.n ps.t ps.e ps.r ps.s ps.a ps.g ps.q ps.u ps.f ps.j fl cr.s.P.g cr.s.P.g.s cr.s.P.g.e
+	cr.s.FB cr.R cr.SR cr.CT cr.CT.i cr.CT.u cr.CT.r cr.RI cr.CS cr.CS.i cr.CS.n cr.CS.e cr.X cr.X.r cr.X.s cr.X.e
+	cr.TK cr.SP cr.EC ff.e.c.C ff.e.c.S ff.e.c.T ff.e.c.T.i ff.e.c.T.u ff.e.c.T.r ff.e.c.g.r im.c.s.P.g im.c.s.P.g.s
+	im.c.s.P.g.e im.c.s.FB im.c.R im.c.SR im.c.CT im.c.CT.i im.c.CT.u im.c.CT.r im.c.RI im.c.CS im.c.CS.i im.c.CS.n
+	im.c.CS.e im.c.X im.c.X.r im.c.X.s im.c.X.e im.c.TK im.c.SP im.c.EC im.e.c.C im.e.c.S im.e.c.T im.e.c.T.i
+	im.e.c.T.u im.e.c.T.r im.e.c.g.r im.l.s.P.g im.l.s.P.g.s im.l.s.P.g.e im.l.s.FB im.l.R im.l.SR im.l.CT im.l.CT.i
+	im.l.CT.u im.l.CT.r im.l.RI im.l.CS im.l.CS.i im.l.CS.n im.l.CS.e im.l.X im.l.X.r im.l.X.s im.l.X.e im.l.TK
+	im.l.SP im.l.EC co.e.c.C co.e.c.S co.e.c.T co.e.c.T.i co.e.c.T.u co.e.c.T.r co.e.c.g.r co.m co.p.i.t co.p.i.x
+	co.c co.c.n co.c.o co.c.b fa.e.e fa.e.c fd fd.s fd.c fd.c.e fd.c.p qc qc.r qc.b hm hl hl.f hl.l hl.l.r hl.l.s
+	hl.l.e
+`)
+
 // sortedKeysByVersion has all the keys that a replica of each released cluster version reads.
 var sortedKeysByVersion = map[model.ClusterVersion][]string{
 	model.ClusterVersion2: slices.Sorted(slices.Values(version2Keys)),
 	model.ClusterVersion3: slices.Sorted(slices.Values(slices.Concat(version2Keys, version3Keys))),
+	model.ClusterVersion4: slices.Sorted(slices.Values(slices.Concat(version2Keys, version3Keys, version4Keys))),
 }
 
 // SetVersion prepares the command for a cluster at version. It fails with status.Unavailable if the
 // command sets a field that a replica of that version does not read.
 func (c *Command) SetVersion(version model.ClusterVersion) error {
 	c.Version = version
-	if version >= model.ClusterVersion4 {
+	if version == model.SupportedClusterVersion {
 		return nil
 	}
 	if key := findUnknownKey(reflect.ValueOf(c), "", sortedKeysByVersion[version]); key != "" {

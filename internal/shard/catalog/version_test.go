@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,7 @@ import (
 )
 
 func TestCommand_SetVersion_isTheFirstByte(t *testing.T) {
-	for _, version := range []model.ClusterVersion{model.ClusterVersion2, model.ClusterVersion3, model.ClusterVersion4} {
+	for _, version := range []model.ClusterVersion{model.ClusterVersion2, model.ClusterVersion3, model.ClusterVersion4, model.ClusterVersion5} {
 		command := &Command{Commit: &Commit{ExpectedSeq: 1, Pushes: []Push{{Result: []byte{1}}}}}
 		require.NoError(t, command.SetVersion(version))
 		require.EqualValues(t, version, command.Encode()[0])
@@ -34,4 +35,16 @@ func TestFindUnknownKey_findsNestedKeyOnlyIfSet(t *testing.T) {
 	require.Empty(t, findUnknownKey(reflect.ValueOf(command), "", sortedKeysByVersion[model.ClusterVersion3]))
 	command.Commit.Pushes[1].Added = 1
 	require.Equal(t, "co.p.added", findUnknownKey(reflect.ValueOf(command), "", sortedKeysByVersion[model.ClusterVersion3]))
+}
+
+func TestCommand_SetVersion_checksTheKeysOfThePreviousRelease(t *testing.T) {
+	previous := model.SupportedClusterVersion - 1
+	command := &Command{Tokens: []model.TokenID{{1}}}
+	require.NoError(t, command.SetVersion(previous))
+
+	releasedKeys := sortedKeysByVersion[previous]
+	t.Cleanup(func() { sortedKeysByVersion[previous] = releasedKeys })
+	sortedKeysByVersion[previous] = slices.DeleteFunc(slices.Clone(releasedKeys), func(key string) bool { return key == "tk" })
+	require.ErrorContains(t, command.SetVersion(previous), `key "tk"`)
+	require.NoError(t, command.SetVersion(model.SupportedClusterVersion))
 }
