@@ -22,7 +22,7 @@ import (
 )
 
 // Git's own HTTP transport compares each pushed ref with every local one, which takes minutes for tens of
-// thousands of refs. So git pushes to a socket, and this program sends the requests. See journal/import-push.md.
+// thousands of refs. So git pushes to a socket, and this program sends the requests. See journal/design/import-push.md.
 
 // maxErrorBodyBytes bounds the part of a failed response that an error quotes.
 const maxErrorBodyBytes = 1 << 10

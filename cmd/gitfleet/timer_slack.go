@@ -20,7 +20,7 @@ func init() { runtime.LockOSThread() }
 // raiseTimerSlack restarts the program with nodeTimerSlack, unless the operator has chosen a slack.
 //
 // The Go runtime polls with sleeps of 3 to 20 µs, whose wake-ups cost a busy node several
-// percent of its CPU; see journal/fleet-scenario.md. A thread can set only its own slack, and the
+// percent of its CPU; see journal/measurements/fleet-scenario.md. A thread can set only its own slack, and the
 // runtime's threads already exist, hence the exec. Workers inherit the slack.
 func raiseTimerSlack() error {
 	if slack, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); time.Duration(slack) != kernelTimerSlack {

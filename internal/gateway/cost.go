@@ -9,7 +9,7 @@ import (
 	"gitfleet/internal/support/scheduler"
 )
 
-// This file tells the limiter what REST requests cost. See journal/uncharged-work.md.
+// This file tells the limiter what REST requests cost. See journal/design/uncharged-work.md.
 
 const (
 	// creationEntryCount is the number of log entries of a fork, and listedRecordBytes the size of a repository in a listing.

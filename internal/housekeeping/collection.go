@@ -18,7 +18,7 @@ import (
 //   - It restricts the layers that it keeps to the history of one commit, and copies whatever else it
 //     reaches in them, with all refs. So a large baseline stays shared.
 //
-// See journal/garbage-collection.md.
+// See journal/design/garbage-collection.md.
 
 // Unless it is immediate, a collection absorbs layers only if that frees minAbsorbedGarbageBytes
 // and copies at most copiedBytesPerGarbageByte times as much. So a chain of forks does not copy its history at each step.

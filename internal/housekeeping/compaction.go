@@ -5,7 +5,7 @@ import (
 	"gitfleet/internal/worker/layer"
 )
 
-// See journal/compaction-and-flattening.md.
+// See journal/design/compaction-and-flattening.md.
 const (
 	// Compaction starts at any of these thresholds. An agent session of 54 pushes reaches none.
 	// Rows are moved to a file only once that is sealed, so that their bytes are rewritten once.

@@ -19,7 +19,7 @@ func EstimatePrepaidCost(packBytes int64) time.Duration {
 //
 // The Go scheduler has no priorities. It lets a goroutine run for 10 ms, and while every processor is
 // busy it polls the network only every 10 ms. A small push would pay both at each of its network hops.
-// So all streams of a process share GOMAXPROCS-1 slots. See journal/clone-pacing.md.
+// So all streams of a process share GOMAXPROCS-1 slots. See journal/design/clone-pacing.md.
 //
 // Its holder must release it before it waits for the network or for another goroutine. The zero
 // value is not held. A nil Slot limits nothing.

@@ -2,7 +2,7 @@ package limiter
 
 import "time"
 
-// Every tuning constant of load control is in this file. See journal/limiter.md.
+// Every tuning constant of load control is in this file. See journal/design/limiter.md.
 const (
 	// window is the period of the controller, and the time for which a bucket saves unused capacity.
 	window = 50 * time.Millisecond

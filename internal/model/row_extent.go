@@ -1,7 +1,7 @@
 package model
 
 // A row extent is a pack that a repository's database stores in chunk rows. Until a checkpoint its
-// bytes are in the log, beside the effect that added it. See journal/chunked-rows.md.
+// bytes are in the log, beside the effect that added it. See journal/design/chunked-rows.md.
 
 // NewRowExtent returns the extent of the pack at position among the row extents of an effect. The effect
 // produces snapshot, and its random id keeps the extent's id unique if the sequence number repeats.
@@ -19,7 +19,7 @@ func (b *Extent) GetRowKey() (seq uint64, position uint8) {
 }
 
 // WouldPinRows reports whether forks are likely to keep a new row extent in the repository's database after a
-// compaction has moved it to a file. Its bytes would be written three times. See journal/appended-pages.md.
+// compaction has moved it to a file. Its bytes would be written three times. See journal/design/appended-pages.md.
 func (r *Repository) WouldPinRows() bool {
 	const minPinCount, minSizeBytes = 2, 8 << 20
 	return r.PinCount >= minPinCount && r.SizeBytes >= minSizeBytes

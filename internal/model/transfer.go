@@ -8,7 +8,7 @@ const (
 	// MaxSmallPushBytes is the largest request that a gateway does not admit as an upload.
 	MaxSmallPushBytes = 256 << 10
 	// MaxRowPackBytes is the largest pushed pack that travels in the log and is stored as chunk rows.
-	// A larger one costs less as a file. See journal/chunked-rows.md.
+	// A larger one costs less as a file. See journal/design/chunked-rows.md.
 	MaxRowPackBytes = 1 << 20
 	// MaxRowMergeBytes is the same limit for the result of a compaction, and the largest row extent.
 	MaxRowMergeBytes = 3 << 20

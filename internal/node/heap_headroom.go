@@ -16,7 +16,7 @@ const (
 
 // heapHeadroom derives the heap goal from the smallest live heap of the latest collections.
 // Otherwise the buffers of one large request, if a collection finds them live, would
-// raise the resident set by a multiple of their size. See journal/many-refs.md.
+// raise the resident set by a multiple of their size. See journal/design/many-refs.md.
 type heapHeadroom struct {
 	recentLiveBytes []uint64
 	percent         int

@@ -4,7 +4,7 @@
 // An inherited layer travels from a replica's log to the export cache of that node, to the layer
 // cache of the repository's cache peer, to the layer cache of a fork's owner, and to a worker.
 // Each hop carries only the delta from a version that the receiver has. The two caches are
-// separate because loads of the second wait for the first. See journal/layer-distribution.md.
+// separate because loads of the second wait for the first. See journal/design/layer-distribution.md.
 //
 // A derived pack, such as the inherited part of a clone, is built by a worker of the one node
 // that rendezvous hashing selects. The other nodes cache its location.

@@ -14,7 +14,7 @@ import (
 //
 // It is off by default because a call that waits keeps a whole worker, which delays other
 // repositories. Turn it on when one repository must not be able to restart another's actor.
-// See journal/worker-pool.md.
+// See journal/design/worker-pool.md.
 type dedicatedWorkers struct {
 	// queue admits as many calls as there are workers, so each finds one idle or its own.
 	queue *scheduler.Queue

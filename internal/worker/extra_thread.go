@@ -7,7 +7,7 @@ import (
 )
 
 // extraThreads raises GOMAXPROCS so that nothing takes a shared worker's main thread from pushes: by one
-// for each long call, and by one while any merge, checkpoint or derivation runs. See journal/main-job.md.
+// for each long call, and by one while any merge, checkpoint or derivation runs. See journal/measurements/main-job.md.
 type extraThreads struct {
 	mutex                                               sync.Mutex
 	baseThreadCount, longCallCount, backgroundCallCount int

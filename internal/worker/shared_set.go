@@ -25,7 +25,7 @@ const (
 
 // sharedSet spreads repositories over the shared workers. Few workers batch more calls, but reloading
 // an evicted actor costs more than its push. So the set grows while the actors do not fit, and
-// shrinks after they have left. See journal/fleet-scenario.md.
+// shrinks after they have left. See journal/measurements/fleet-scenario.md.
 type sharedSet struct {
 	// The first activeCount of workers take calls. That is never less than minCount.
 	workers     []*sharedWorker

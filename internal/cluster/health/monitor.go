@@ -4,7 +4,7 @@
 // A stall is the time for which a resource, such as the disk, has owed a sign of progress.
 // A node is faulty if a stall is long by itself and also beside those of the nodes that would take
 // over its work, so a symptom that most nodes share takes none out of service, however long it lasts.
-// Time is counted in ticks: a pause of this process is not a stall. See journal/node-health.md.
+// Time is counted in ticks: a pause of this process is not a stall. See journal/design/node-health.md.
 package health
 
 import (

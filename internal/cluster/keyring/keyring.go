@@ -2,7 +2,7 @@
 //
 // A rotation adds a key to the file of every node. A node accepts each key of its file, but signs with
 // the oldest one that the placement map has not retired. The placement leader retires the older keys once every
-// node has reported the new one, so nothing is signed with a key that a node lacks. See journal/secret-rotation.md.
+// node has reported the new one, so nothing is signed with a key that a node lacks. See journal/design/secret-rotation.md.
 package keyring
 
 import (

@@ -16,7 +16,7 @@ const (
 
 	// A sync that minPacedGroupCount groups waited for is followed by the next no sooner than
 	// pacedSyncInterval after its start, so that independent callers share its CPU cost. One caller,
-	// or many on one group, are limited by latency instead. See journal/raft-batching.md.
+	// or many on one group, are limited by latency instead. See journal/design/raft-batching.md.
 	pacedSyncInterval  = 4 * time.Millisecond
 	minPacedGroupCount = 3
 	// backlogSyncInterval is a fraction of the time that a push spends in the queues of saturated nodes.

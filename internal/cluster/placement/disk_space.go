@@ -74,7 +74,7 @@ func (c *spaceClassifier) classify(freeBytes int64, isFaulty bool, now time.Time
 }
 
 // SetExtentStoreFailing declares whether this node cannot store new extents. It then gives up its leaderships
-// as with a full disk, but keeps its votes and replicas. See journal/unwritable-extent-directory.md.
+// as with a full disk, but keeps its votes and replicas. See journal/bugs/unwritable-extent-directory.md.
 func (s *Service) SetExtentStoreFailing(isFailing bool) {
 	if s.isExtentStoreFailing.Swap(isFailing) != isFailing {
 		s.Receiver.nodeSignal.Notify()

@@ -7,7 +7,7 @@ import (
 )
 
 // The map records each shard's recovery epoch, so that a recreated shard starts above its lost epochs.
-// See journal/tombstone-stops-recreated-shard.md.
+// See journal/bugs/tombstone-stops-recreated-shard.md.
 
 // appendEpochCommit appends an entry of group if this node leads it in an epoch that view lacks.
 func appendEpochCommit(commits []plan.EpochCommit, view *mapView, shard model.ShardID, group *multiraft.Group) []plan.EpochCommit {

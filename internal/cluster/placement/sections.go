@@ -16,7 +16,7 @@ import (
 // leader through its delegates, and the leader asks the delegates for the state of the nodes. So a
 // leader of 1,000 nodes needs 64 connections, and sends a change of the map about as often.
 // Delegates keep no state, and nodes with maps of different ages may choose different ones.
-// See journal/reconnection-storm.md.
+// See journal/design/reconnection-storm.md.
 const (
 	// sectionNodeCount is the largest mean size of a section.
 	sectionNodeCount = 32

@@ -16,7 +16,7 @@ const directCallConcurrency = 64
 
 // broadcast is a request for many shards that is safe to repeat. It travels down a tree of replica
 // peers, with one message for each node, and the responses are merged on the way up. So it opens no
-// connection, and no node handles more messages than it has peers. See journal/broadcasts.md.
+// connection, and no node handles more messages than it has peers. See journal/design/broadcasts.md.
 //
 // *Request and *Response must have msgp's MarshalMsg and UnmarshalMsg methods.
 type broadcast[Request, Response any] struct {

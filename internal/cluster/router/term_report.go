@@ -16,7 +16,7 @@ import (
 // A read is current if a quorum of the voters was in the leader's term after the read began. The
 // router asks the leader and one follower at the same time. It tells the leader which answer it
 // expects from the follower, and uses the leader's response only if it gets that answer. Without
-// an expected answer, the leader runs a ReadIndex round. See journal/term-reports.md.
+// an expected answer, the leader runs a ReadIndex round. See journal/design/term-reports.md.
 
 const (
 	// The follower gets termReportTimeout after the leader's response, plus the time that the leader

@@ -16,7 +16,7 @@ import (
 // A handshake costs as much CPU time as a hundred calls. If a burst of them were all runnable, pings
 // and heartbeats would wait behind it, established connections would fail, and their replacements
 // would prolong the burst. So the first step of a handshake waits in a queue. Its later steps do
-// not, because the dialer already expects answers. See journal/reconnection-storm.md.
+// not, because the dialer already expects answers. See journal/design/reconnection-storm.md.
 
 const (
 	handshakeTimeout = 5 * time.Second

@@ -22,7 +22,7 @@ import (
 // relay and sends the target's id; the relay dials the target and answers with one byte. Both then
 // abandon that TLS session, and the caller starts the usual handshake with the target on the same
 // socket. So a relayed connection is as ordered and as authenticated as a direct one.
-// See journal/link-failures.md.
+// See journal/design/link-failures.md.
 
 const (
 	// relayCandidateCount relays are dialed at once, because one may have failed too.

@@ -13,7 +13,7 @@ const (
 	// maxDirectWriteBytes bounds the time for which a sender encrypts and copies.
 	maxDirectWriteBytes = 32 << 10
 	// A connection whose frames follow each other within busyFrameGap on average is busy: its writer
-	// goroutine can put several into one system call. See journal/thread-count.md.
+	// goroutine can put several into one system call. See journal/design/thread-count.md.
 	busyFrameGap = 200 * time.Microsecond
 	// frameGapSampleCount is the number of frames over which their gaps are averaged.
 	frameGapSampleCount = 8

@@ -31,7 +31,7 @@ type aioEvent struct{ _, _, result, _ int64 }
 
 // asyncSyncer runs fdatasync in a kernel thread, and waits for it in the runtime's poller. An ordinary
 // system call keeps the caller's processor, which may be the only one, for up to 20 ms.
-// It runs one sync at a time. See journal/thread-count.md.
+// It runs one sync at a time. See journal/design/thread-count.md.
 type asyncSyncer struct {
 	context uintptr
 	// completions is an eventfd. It is never read, because the poller is edge-triggered.

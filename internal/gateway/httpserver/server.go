@@ -3,7 +3,7 @@
 // A Git command opens a connection for about three small requests, so the cost of a connection
 // dominates. Unlike http.Server, this server reuses goroutines and buffers, starts no goroutine
 // for a request, and sends the end of a connection in the packet of the last response. net/http
-// parses all but the simplest requests. See journal/http-server.md.
+// parses all but the simplest requests. See journal/design/http-server.md.
 //
 // A request's context ends when a write fails, the handler returns or Shutdown aborts it. It does
 // not end at EOF, which only means that no further request follows, but see CancelOnDisconnect.

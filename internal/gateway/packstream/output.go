@@ -18,7 +18,7 @@ const (
 
 // output buffers and frames the bytes of one pack. The pack's size is known, so every
 // frame but the last is full, whatever the lengths of the segments.
-// With 64 KB frames, sendfile and mmap are no faster: see journal/pack-streaming.md.
+// With 64 KB frames, sendfile and mmap are no faster: see journal/design/pack-streaming.md.
 type output struct {
 	writer resumingWriter
 	// slot is nil for a pack that fits in buffer.

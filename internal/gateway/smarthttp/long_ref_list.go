@@ -11,7 +11,7 @@ import (
 )
 
 // A list of more than actorapi.MaxCachedRefs refs is encoded here while it is sent, from ref runs
-// that the router has mostly cached. See journal/ref-runs.md.
+// that the router has mostly cached. See journal/design/ref-runs.md.
 
 // encodingCostFactor is the cost of encoding and sending a byte of a list, relative to streaming one of a pack.
 const encodingCostFactor = 2

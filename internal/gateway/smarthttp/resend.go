@@ -14,7 +14,7 @@ import (
 // When a reused connection closes before any byte of the response, git silently sends the POST of a push
 // again on a new one. A node never lets a push reuse a connection, but an HTTP proxy may, or may resend by itself.
 // The owner does not apply both. This file keeps the failure of one transmission from being reported
-// as that of the push. See journal/resent-pushes.md.
+// as that of the push. See journal/design/resent-pushes.md.
 
 var errPossibleCopy = status.Errorf(status.OutcomeUnknown, protocol.PossibleCopyReason)
 

@@ -16,7 +16,7 @@ import (
 
 const (
 	// The owner starts on a pack before its end if the client has sent minOverlapBytes without
-	// falling maxLag behind minOverlapRate, in bytes a second. See journal/slow-peers.md.
+	// falling maxLag behind minOverlapRate, in bytes a second. See journal/design/slow-peers.md.
 	minOverlapBytes = 2 << 20
 	minOverlapRate  = 4 << 20
 	maxLag          = time.Second

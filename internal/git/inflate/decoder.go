@@ -2,7 +2,7 @@
 //
 // A pack does not record the compressed sizes of its entries, so a push is inflated
 // serially, and with the available Go decoders that alone takes longer than git's whole
-// index-pack (journal/inflate.md). This decoder loads 64 bits at a time, and it accepts
+// index-pack (journal/design/inflate.md). This decoder loads 64 bits at a time, and it accepts
 // only streams that zlib accepts, because clients inflate the stored bytes again.
 package inflate
 

@@ -16,7 +16,7 @@ const maxPairedParents = 4
 
 // mergeCheck finds a merge that restores an undone change. One parent of such a merge has an original,
 // and only another has its copy. The copy and its revert cancel each other, so git takes the change of
-// the original. See journal/merged-original.md.
+// the original. See journal/bugs/merged-original.md.
 type mergeCheck struct {
 	*Workspace
 	tip odb.Location

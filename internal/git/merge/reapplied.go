@@ -67,7 +67,7 @@ func (w *Workspace) CheckFastForward(filter *CopyFilter, tip, source odb.Locatio
 
 // checkReappliedCommits refuses a commit that has the author header, message and change of a replayed commit
 // from base downwards. `git pull --rebase` makes such a commit if the change was reverted. It is not
-// skipped, because a deliberate `git cherry-pick` makes the same one. See journal/reapplied-commit.md.
+// skipped, because a deliberate `git cherry-pick` makes the same one. See journal/bugs/reapplied-commit.md.
 func (w *Workspace) checkReappliedCommits(filter *CopyFilter, commits []odb.Location, tip, base odb.Location) error {
 	return w.compareWithCopies(filter, commits, tip, base, func(commit, parent, landed odb.Location) error {
 		if isDescendant, err := w.newWalker().HasAncestor(commit, landed); !isDescendant || err != nil {

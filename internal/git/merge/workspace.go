@@ -1,7 +1,7 @@
 // Package merge computes three-way merges of trees, and the commits that bring a source commit onto a branch.
 //
 // Invariant: a result has the tree that Git's default strategy, ort, produces. Whatever could make
-// Git produce another tree or a conflict is a *Refusal. See journal/server-side-merge.md.
+// Git produce another tree or a conflict is a *Refusal. See journal/design/server-side-merge.md.
 package merge
 
 import (

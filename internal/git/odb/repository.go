@@ -49,7 +49,7 @@ func (s *Store) estimateWork(chain []Location) (workBytes int64) {
 const reuseDistanceFactor = 8
 
 // IsPushedFrequently reports whether the cache would keep a pushed blob until a later push changes it. Otherwise
-// blobs would only displace the trees, which are smaller and have longer delta chains. See journal/worker-cpu.md.
+// blobs would only displace the trees, which are smaller and have longer delta chains. See journal/design/worker-cpu.md.
 func (s *Store) IsPushedFrequently() bool {
 	distance := s.cache.pushedBytes.Load()
 	if len(s.packs) > 0 {

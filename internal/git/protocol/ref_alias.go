@@ -10,7 +10,7 @@ import (
 )
 
 // Earlier releases accepted ref names that a client cannot store, and one of them fails its whole fetch.
-// Fetches therefore list such a ref under an alias. See journal/long-ref-component.md.
+// Fetches therefore list such a ref under an alias. See journal/bugs/long-ref-component.md.
 
 const (
 	// maxDirectoryNameBytes applies to the components before the last, which get no ".lock" suffix.

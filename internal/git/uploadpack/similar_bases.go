@@ -11,7 +11,7 @@ import (
 )
 
 // A renamed or copied file has no counterpart, so its base is searched among the objects of
-// about its size. See journal/new-deltas.md.
+// about its size. See journal/design/new-deltas.md.
 const (
 	// An entry gets a search if it has minSearchedBytes, and 1/searchedSizeDivisor of the stored size of all entries.
 	minSearchedBytes    = 128

@@ -3,7 +3,7 @@
 // Every link of a visible object is visible, so a traversal needs no check: only its starting points
 // do. A commit is searched for in the commit graph, down to its generation. A tree or blob is
 // searched for first near the fork point, where nearly all are, and only then in the set of all
-// reachable objects. See journal/restricted-forks.md and journal/old-objects.md.
+// reachable objects. See journal/design/restricted-forks.md and journal/design/old-objects.md.
 package visibility
 
 import (

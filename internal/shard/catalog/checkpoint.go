@@ -9,7 +9,7 @@ import (
 	"gitfleet/internal/model"
 )
 
-// The cost of replaying logged effects, in bytes. See journal/cold-repositories.md.
+// The cost of replaying logged effects, in bytes. See journal/design/cold-repositories.md.
 const (
 	maxReplayCost  = 32 << 20
 	effectReadCost = 4 << 10

@@ -8,7 +8,7 @@ import (
 
 // An extent is dropped once neither its live repository nor a pin can see it. No command takes more
 // than maxCollectionSteps for that, each a few seeks. It leaves the rest as a row of
-// collectionTable, which Collect commands continue. See journal/bounded-apply.md.
+// collectionTable, which Collect commands continue. See journal/design/bounded-apply.md.
 //
 // A log may still hold commands of cluster version 1, which another replica has applied without that
 // table and retiredTable. So until the shard's first later command, each sweeps the whole repository.

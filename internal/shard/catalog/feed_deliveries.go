@@ -4,7 +4,7 @@ import "gitfleet/internal/model"
 
 // No replica can tell whether a recovery has dropped events of its feeds, but the senders can. From cluster version 4
 // each shard stores the last position that a feed shard has acknowledged to it in each epoch, and a feed shard
-// stores the position at which each of its epochs ended. See journal/feed-cursor-after-removal.md.
+// stores the position at which each of its epochs ended. See journal/bugs/feed-cursor-after-removal.md.
 
 func (c *Catalog) recordFeedDeliveries(deliveries []FeedDelivery) {
 	for _, delivery := range deliveries {

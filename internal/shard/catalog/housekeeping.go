@@ -9,7 +9,7 @@ import (
 )
 
 // The catalog records when a repository has garbage to collect, and when a fork may no longer need a
-// deleted ancestor. The leader does that work. See journal/garbage-collection.md.
+// deleted ancestor. The leader does that work. See journal/design/garbage-collection.md.
 
 // MaxReviewedForks is the most forks of a deleted repository at which its forks are asked to review their lineages.
 const MaxReviewedForks = 128

@@ -10,7 +10,7 @@ import (
 // A restore from a backup builds each repository in the phase model.Importing, in which it has no
 // name. The import pins the versions that forks are going to inherit, until it is released or
 // expires. A record that it has not published by then is deleted, and so becomes a deleted ancestor
-// if forks have pinned it. See journal/backup.md.
+// if forks have pinned it. See journal/design/backup.md.
 
 const (
 	// importLifetime bounds the duration of a restore, and how long an abandoned one holds data. It is in milliseconds.

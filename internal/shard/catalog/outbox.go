@@ -9,7 +9,7 @@ import (
 
 // The entry that commits a push also adds its event to the shard's outbox. The leader forwards the
 // outbox to the shards that store the feeds (feed.go), and then removes what they have acknowledged.
-// So an event is durable in one shard or both at every moment. See journal/namespace-feed.md.
+// So an event is durable in one shard or both at every moment. See journal/design/namespace-feed.md.
 
 // maxOutboxTail bounds the work of one command on the tail.
 const maxOutboxTail = 2048

@@ -11,7 +11,7 @@ import (
 // A forced recovery drops a suffix of the log, and with it pins and revocations that other shards
 // rely on. A dropped pin names the version that its parent has at the recovery, or a later one that
 // is lost too. So until the forks have claimed their pins again, a repository's first change leaves
-// a recovery pin on that version. See journal/forced-recovery.md.
+// a recovery pin on that version. See journal/design/forced-recovery.md.
 
 // IsRecoveryPin reports whether a recovery, and not a fork, holds the pin.
 func (k PinKey) IsRecoveryPin() bool { return k.Fork.Shard() == model.SystemShard }

@@ -9,7 +9,7 @@ import (
 
 // A deletion with a restore window frees only the name. The record becomes model.Restorable and keeps
 // its database, its extents and its pin on its parent, so restoring it changes nothing but this shard's
-// rows. When the window ends, the record becomes model.Deleted. See journal/restore-window.md.
+// rows. When the window ends, the record becomes model.Deleted. See journal/design/restore-window.md.
 
 func makeRestorablePrefix(name string) string { return restorableTable + name + "\x00" }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // A Git client leaves out of a push only what is behind an advertised commit that it has, and a shallow clone has
-// no other than the one that it cloned. So the catalog records those commits. Losing one costs a larger upload. See journal/landing.md.
+// no other than the one that it cloned. So the catalog records those commits. Losing one costs a larger upload. See journal/design/landing.md.
 
 // listClonedTips returns the recorded commits that repository still has.
 func (l leader) listClonedTips(ctx context.Context, repository *model.Repository) (tips []object.ID, err error) {

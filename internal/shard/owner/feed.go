@@ -17,7 +17,7 @@ import (
 )
 
 // The leader of a feed shard holds the forwarders' calls and commits them in one entry. A forwarder
-// has one call at a time, so the delay also sets the rate of calls. See journal/namespace-feed.md.
+// has one call at a time, so the delay also sets the rate of calls. See journal/design/namespace-feed.md.
 const (
 	followedFeedDelay   = 25 * time.Millisecond
 	unfollowedFeedDelay = 5 * time.Second

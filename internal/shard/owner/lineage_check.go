@@ -14,7 +14,7 @@ import (
 )
 
 // Caches can serve a layer that a forced recovery has dropped, so a write to a fork first needs the
-// recovery epoch of each ancestor's shard. See journal/writes-on-a-lost-layer.md.
+// recovery epoch of each ancestor's shard. See journal/bugs/writes-on-a-lost-layer.md.
 
 const (
 	// epochLeaseDuration is below the second for which a forced replica awaits reports before it begins an epoch.

@@ -16,7 +16,7 @@ import (
 )
 
 // A fork pins only its parent, whose record pins the next ancestor. Once a fork reads no layer of its
-// deleted parent, it pins the layers that it does read and releases that chain. See journal/garbage-collection.md.
+// deleted parent, it pins the layers that it does read and releases that chain. See journal/design/garbage-collection.md.
 
 // releaseCopyCount replicas store a new lineage before the layers of the old one are released,
 // so that a forced recovery from one of them does not return to the old one.

@@ -16,7 +16,7 @@ import (
 
 // A copy of a shard is a replica that has applied the log and holds every published extent. Raft
 // replicates only the log, so the leader checks the extents before a replica gains a vote, leaves
-// the group or is destroyed. See journal/complete-copies.md.
+// the group or is destroyed. See journal/design/complete-copies.md.
 
 const (
 	membershipCheckTimeout  = time.Second

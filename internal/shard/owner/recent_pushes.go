@@ -16,7 +16,7 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-// See journal/worker-cpu.md.
+// See journal/design/worker-cpu.md.
 const (
 	// A repository's entry has at most maxRecentPushCount packs of up to maxRecentPushBytes each.
 	maxRecentPushCount = 4

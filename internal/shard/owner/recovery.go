@@ -17,7 +17,7 @@ import (
 )
 
 // After a forced recovery the leader restores what other shards rely on, in the phases of
-// catalog.RecoveryPhase. A new leader repeats the current phase. See journal/forced-recovery.md.
+// catalog.RecoveryPhase. A new leader repeats the current phase. See journal/design/forced-recovery.md.
 
 const (
 	revocationPageSize   = 256

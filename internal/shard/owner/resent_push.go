@@ -21,7 +21,7 @@ import (
 // have followed the ref's return to the old id, as that of a client that repeats an update on purpose has.
 // Otherwise its outcome is unknown: it is not accepted, because it may come from a second client that
 // creates the same lock ref, and not reported as rejected, because it may come from the first.
-// See journal/resent-pushes.md.
+// See journal/design/resent-pushes.md.
 
 // termRepository identifies a repository within one term, in which no sequence number recurs.
 type termRepository struct {

@@ -37,7 +37,7 @@ import (
 const (
 	maxConcurrentCompactions = 4
 	// maxPendingRowBytes bounds the row extents that a node is committing as the owner. A small push
-	// waits behind them in the workers, on the connections and in the log. See journal/chunked-rows.md.
+	// waits behind them in the workers, on the connections and in the log. See journal/design/chunked-rows.md.
 	maxPendingRowBytes = 2 * model.MaxRowPackBytes
 	rowBytesTimeout    = 30 * time.Second
 	// After rowBytesQuantum a push no longer counts, so one that is slow to index does not stop the others.

@@ -24,7 +24,7 @@ const (
 	// effects of a repository to the journal, so that it keeps up with a burst of new repositories.
 	largeCheckpointDatabaseCount = 32
 	// A checkpoint writes one database at a time, and one more after each writerGrowthInterval.
-	// At full concurrency from the start it would delay requests. See journal/cold-repositories.md.
+	// At full concurrency from the start it would delay requests. See journal/design/cold-repositories.md.
 	writerGrowthInterval = time.Second
 )
 

@@ -19,7 +19,7 @@ import (
 
 // A forced recovery can end the log of a snapshot's receiver at the snapshot's checkpoint, so each database has
 // to have the version of that checkpoint. Until the receiver closes the stream of the catalog, the source
-// therefore keeps a hard link to each database whose tables it updates. See journal/database-ahead-of-log.md.
+// therefore keeps a hard link to each database whose tables it updates. See journal/bugs/database-ahead-of-log.md.
 
 // checkpointExport is a checkpoint that one receiver is copying.
 type checkpointExport struct {

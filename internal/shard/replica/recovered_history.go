@@ -10,7 +10,7 @@ import (
 )
 
 // checkRecoveredHistory fails with status.Corrupt if the shard has had a forced recovery, and the database of id is ahead of
-// the checkpoint and lacks the current version. The log may never reach such a file. See journal/database-ahead-of-log.md.
+// the checkpoint and lacks the current version. The log may never reach such a file. See journal/bugs/database-ahead-of-log.md.
 func (r *Replica) checkRecoveredHistory(ctx context.Context, id model.RepoID) error {
 	var update catalog.DatabaseUpdate
 	var current model.Snapshot

@@ -5,7 +5,7 @@
 // (manifest.go). A manifest locates two sorted tables (table.go): the records of the repositories, and
 // the layers that those read. A layer is a list of blocks, most of which it shares with other versions
 // of its repository and with earlier backups. Whatever grows with the number of repositories is kept in
-// a temporary database (scratch.go). See docs/formats.md and journal/backup.md.
+// a temporary database (scratch.go). See docs/formats.md and journal/design/backup.md.
 package backup
 
 import (

@@ -6,7 +6,7 @@ import (
 )
 
 // The kernel flushes dirty pages in bursts, and a sync of the log waits behind a burst. So one goroutine
-// writes fetched chunks to the device one at a time. No reader waits for it. See journal/batch-writes.md.
+// writes fetched chunks to the device one at a time. No reader waits for it. See journal/design/batch-writes.md.
 
 // maxQueuedWritebacks is 2 GiB of chunks. The kernel writes the chunks that find the queue full.
 const maxQueuedWritebacks = 4096

@@ -11,7 +11,7 @@ const maxCachedReadBytes = 64 << 10
 
 // tryCachedRead reports whether it has filled parts, which have length bytes in total, from the
 // page cache. It never waits for the disk, so it can bypass the runtime, which would wake its
-// monitor thread at several times the cost of a short read. See journal/worker-cpu.md.
+// monitor thread at several times the cost of a short read. See journal/design/worker-cpu.md.
 func tryCachedRead(descriptor int, offset, length int64, parts [][]byte) bool {
 	vectors := make([]unix.Iovec, 0, 4)
 	for _, part := range parts {

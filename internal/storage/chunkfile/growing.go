@@ -45,7 +45,7 @@ func (g *Growing) Path() string { return g.writer.Path() }
 func (g *Growing) Inode() uint64 { return g.writer.inode }
 
 // writeLock lets one Growing of this process write at a time, which keeps the queue of the device
-// short. See journal/large-push-pacing.md.
+// short. See journal/design/large-push-pacing.md.
 var writeLock sync.Mutex
 
 // Write is elastic work. Backpressure makes its wait slow the sender and the indexer too.

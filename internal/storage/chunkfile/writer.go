@@ -43,7 +43,7 @@ type Writer struct {
 	// finds at most two chunks of this process in the device's queue.
 	isContended bool
 	// bypassesCache makes whole chunks direct writes. Allocating the page cache is most of the
-	// CPU time of a write. See journal/mixed-scenario.md.
+	// CPU time of a write. See journal/measurements/mixed-scenario.md.
 	bypassesCache bool
 	// err is permanent: the kernel reports a failed writeback only once.
 	err error

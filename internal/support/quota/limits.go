@@ -3,7 +3,7 @@ package quota
 // WorkerBytes is the limit of each worker's cgroup.
 const WorkerBytes = 128 << 20
 
-// The budgets of a shared worker. Each names the code that enforces it. See journal/worker-memory.md.
+// The budgets of a shared worker. Each names the code that enforces it. See journal/design/worker-memory.md.
 const (
 	// ResidentBytes is for actors and inherited layers, those in use included (actor.residentSet).
 	// The object cache borrows the unused part.

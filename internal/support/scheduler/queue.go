@@ -4,7 +4,7 @@
 // fewest, within that to the family of forks, and then to the repository. So a small request goes
 // ahead of a large one. Among equals the order is round robin, delayed by how long each held its
 // last units. Long requests cannot occupy the whole capacity, and a full queue refuses a request
-// of the account with the longest backlog. See journal/scheduler.md.
+// of the account with the longest backlog. See journal/design/scheduler.md.
 //
 // A request that does not wait costs a lock and a few map operations: no allocation, goroutine or timer.
 package scheduler

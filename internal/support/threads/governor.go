@@ -2,7 +2,7 @@
 //
 // While the Go runtime has an idle processor, it wakes a thread for every goroutine that becomes
 // runnable, although the running thread is usually about to be free. Without one, the thread that
-// reads a message also runs its handler and writes the result. See journal/thread-count.md.
+// reads a message also runs its handler and writes the result. See journal/design/thread-count.md.
 package threads
 
 import (

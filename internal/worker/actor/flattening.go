@@ -9,7 +9,7 @@ import (
 )
 
 // A fork waits for the flattening of its parent, so that avoids the copy of a sealed layer. The older layers
-// then stay too, and these limits bound their number and their memory. See journal/fork-waits-for-flattening.md.
+// then stay too, and these limits bound their number and their memory. See journal/bugs/fork-waits-for-flattening.md.
 const (
 	maxSkippedAncestors     = 48
 	maxSkippedAncestorBytes = 4 << 20

@@ -16,7 +16,7 @@ import (
 // A fork takes a later commit of its parent without copying objects: the parent's current layers
 // replace the restricted ancestors of the fork, and the commit becomes the root of the restriction.
 // Restricted ancestors contribute no refs and only what the root reaches, so nothing else becomes
-// visible. The unrestricted ancestors stay. See journal/fork-updates.md.
+// visible. The unrestricted ancestors stay. See journal/design/fork-updates.md.
 
 // addParentUpdate decides a landing whose source is in the parent. It is the only mutation of its batch.
 func (d *effectBuilder) addParentUpdate(ctx context.Context, mutation *actorapi.Mutation) (model.PushResult, error) {

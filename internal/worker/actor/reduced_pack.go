@@ -14,7 +14,7 @@ import (
 
 // reduceSourcePack tries request.Merge on the current tip, and stages the trees and blobs that its
 // new commits need of work.Pack. Prepare repeats the merge and stores that pack instead of work.Pack,
-// so that no object of the source's history becomes readable. See journal/landing.md.
+// so that no object of the source's history becomes readable. See journal/design/landing.md.
 func (h *Host) reduceSourcePack(ctx context.Context, request *actorapi.StageRequest, work *pendingPack) error {
 	d, _, err := h.beginBatch(ctx, &request.Repo, request.ClusterVersion)
 	if err != nil {

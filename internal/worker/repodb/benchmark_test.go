@@ -79,7 +79,7 @@ func BenchmarkCheckpoint_busyRepository(b *testing.B) {
 }
 
 // BenchmarkCheckpoint_rowExtent writes a new database with one row extent, and then makes the
-// copy that every later update of its tables needs. See journal/chunked-rows.md.
+// copy that every later update of its tables needs. See journal/design/chunked-rows.md.
 func BenchmarkCheckpoint_rowExtent(b *testing.B) {
 	for _, packKiB := range []int{300, 1 << 10, 16 << 10, 64 << 10, 600 << 10} {
 		b.Run(fmt.Sprint(packKiB, "KiB"), func(b *testing.B) {

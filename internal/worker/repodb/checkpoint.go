@@ -19,7 +19,7 @@ import (
 	"gitfleet/internal/worker/repodb/pagemap"
 )
 
-// See journal/appended-pages.md.
+// See journal/design/appended-pages.md.
 const (
 	// maxCopiedBytes is the largest database that a checkpoint copies instead of appending its changed pages.
 	maxCopiedBytes = 512 << 10

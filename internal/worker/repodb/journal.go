@@ -21,7 +21,7 @@ const (
 	trailerSize     = 16 + crc32.Size
 	frameOverhead   = frameHeaderSize + crc32.Size + trailerSize
 
-	// maxJournalBytes bounds what an activation replays. See journal/cold-repositories.md.
+	// maxJournalBytes bounds what an activation replays. See journal/design/cold-repositories.md.
 	maxJournalBytes = 64 << 10
 )
 

@@ -12,7 +12,7 @@ import (
 // An entry commits without its slowest follower. A busy leader therefore holds that follower's append
 // until the entry has committed, and then marks it as deferred. The append, its sync and its acknowledgment
 // each wait for one that something else needs, or for the next tick. To Raft this is only a slow network
-// and a slow disk. See journal/raft-batching.md.
+// and a slow disk. See journal/design/raft-batching.md.
 
 // HoldInterval is the time between two calls of Node.ReleaseOverdueAppends.
 const HoldInterval = 8 * time.Millisecond

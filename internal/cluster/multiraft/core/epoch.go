@@ -11,7 +11,7 @@ import (
 
 // The voters that a forced recovery has dropped can remove its survivor without having heard of it. The higher epoch
 // replaces the other history, so the increment of a recovery exceeds the sum of 8 increments of ExemptVoter.
-// See journal/forced-removal-revives-dropped-history.md.
+// See journal/bugs/forced-removal-revives-dropped-history.md.
 const (
 	maxExemptionIncrement = 1 << 14
 	minRecoveryIncrement  = 8*maxExemptionIncrement + 1
@@ -78,7 +78,7 @@ func (r *Replica) canJoinEpoch(newest report) bool {
 
 // storeLaterEpochCommit stores the committed entry and voters of received in the tombstone if they belong to a later epoch.
 // The record precedes that of any term of the epoch, and buildReport passes it on. So a replica with a dropped history
-// never has such a term without knowing the recovered voters, also after a restart. See journal/returning-majority.md.
+// never has such a term without knowing the recovered voters, also after a restart. See journal/bugs/returning-majority.md.
 func (r *Replica) storeLaterEpochCommit(received report) {
 	if model.GetRecoveryEpoch(received.committed.term) <= model.GetRecoveryEpoch(r.node.buildReport(r.shard).committed.term) {
 		return

@@ -1,7 +1,7 @@
 package core
 
 // A slowly growing log keeps old entries in its last file, and a recycled file keeps them until it is
-// overwritten. An erasure replaces all files. See journal/garbage-collection.md.
+// overwritten. An erasure replaces all files. See journal/design/garbage-collection.md.
 const (
 	// A requested erasure checkpoints every group, so the next one waits for minErasureTicks.
 	minErasureTicks = 600

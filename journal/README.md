@@ -1,0 +1,416 @@
+# Journal
+
+An entry records one decision: the problem, each option with its numbers, and what failed. It describes the code
+of its time, and [the manual](../README.md#documentation) describes today's.
+
+`go test ./test/docs -update` generates this index from the titles.
+
+## Design
+
+- [Admission control](design/admission-control.md)
+- [Checkpoints that append pages](design/appended-pages.md)
+- [Resolving an unanswered write](design/attempts.md)
+- [Backup](design/backup.md)
+- [Disk writes of an evaluation batch](design/batch-writes.md)
+- [The benchmark](design/benchmark.md)
+- [No reachability bitmaps](design/bitmaps.md)
+- [Work that grew with a shard, a parent's pins or a history](design/bounded-apply.md)
+- [Requests that touch every shard](design/broadcasts.md)
+- [Busy repositories](design/busy-repositories.md)
+- [The catalog: an overlay above Pebble](design/catalog.md)
+- [Reloading the TLS certificate](design/certificate-reload.md)
+- [Chunk cache](design/chunk-cache.md)
+- [Chunked rows](design/chunked-rows.md)
+- [The cost between accept and the router](design/client-path.md)
+- [Small operations during clones](design/clone-pacing.md)
+- [Upgrades and the cluster version](design/cluster-version.md)
+- [More repositories than fit in memory](design/cold-repositories.md)
+- [Compaction and flattening](design/compaction-and-flattening.md)
+- [What counts as a copy](design/complete-copies.md)
+- [Conditions were checked only before the proposal](design/conditions-at-commit.md)
+- [Content API](design/content-api.md)
+- [Running under systemd, in containers and behind proxies](design/deployment.md)
+- [Pack plans and derived clones](design/derived-clones.md)
+- [Large packs as files](design/extent-files.md)
+- [Damage to extents](design/extent-integrity.md)
+- [Failing each call of a write in turn](design/failed-calls.md)
+- [Fault testing on real processes](design/fault-testing.md)
+- [Keepalives during a fetch](design/fetch-keepalives.md)
+- [Flaky tests](design/flaky-tests.md)
+- [Forced recovery](design/forced-recovery.md)
+- [Updating a fork from its parent](design/fork-updates.md)
+- [Moves beside a full disk](design/full-disks.md)
+- [Garbage collection](design/garbage-collection.md)
+- [Git over HTTP](design/git-over-http.md)
+- [One hot repository](design/hot-repository.md)
+- [The HTTP fast path](design/http-fast-path.md)
+- [One HTTP server](design/http-server.md)
+- [The push of `repo import`](design/import-push.md)
+- [A zlib decoder of our own](design/inflate.md)
+- [Checking the result of a rewrite](design/integrity-checks.md)
+- [Landing without retries](design/landing.md)
+- [Large pushes beside small ones](design/large-push-pacing.md)
+- [Distributing the layers of a moving parent](design/layer-distribution.md)
+- [One limiter](design/limiter.md)
+- [Link failures](design/link-failures.md)
+- [Independent check of commit 963a109](design/liveness-branch.md)
+- [Lost and misleading responses](design/lost-responses.md)
+- [Lost voters](design/lost-voters.md)
+- [Node memory of a push with 50,000 refs](design/many-refs.md)
+- [Finding guards that no test needs](design/mutation-testing.md)
+- [The feed of a namespace](design/namespace-feed.md)
+- [New deltas](design/new-deltas.md)
+- [Node health](design/node-health.md)
+- [Runtime settings and shutdown of a node](design/node-process.md)
+- [Selecting the objects of a fetch](design/object-selection.md)
+- [Object validation](design/object-validation.md)
+- [Offset deltas for bases in the same pack](design/offset-deltas.md)
+- [Old objects, shallow fetches and the agent session](design/old-objects.md)
+- [Small repositories still share a cgroup](design/one-actor-for-each-worker.md)
+- [Indexing a push in 128 MB](design/pack-indexing.md)
+- [Streaming pack plans](design/pack-streaming.md)
+- [The placement planner](design/placement-planner.md)
+- [Distributing and following the placement map](design/placement-protocol.md)
+- [Bugs planted by someone who wrote neither the code nor its tests](design/planted-bugs.md)
+- [Batching syncs and Raft messages](design/raft-batching.md)
+- [Many Raft groups on one node](design/raft-groups.md)
+- [The shared Raft log](design/raft-log.md)
+- [The reconnection storm](design/reconnection-storm.md)
+- [Repositories with many refs, and other expensive requests](design/ref-runs.md)
+- [Repository databases](design/repository-database.md)
+- [Listing repositories](design/repository-list.md)
+- [The stages of a slow request](design/request-stages.md)
+- [Resent pushes](design/resent-pushes.md)
+- [The restore window](design/restore-window.md)
+- [Visibility in restricted forks](design/restricted-forks.md)
+- [Revisions, and agreement with Git](design/revisions.md)
+- [A direct test for each safety rule](design/safety-rules.md)
+- [What a sandbox's token can do](design/sandbox-access.md)
+- [One scheduler](design/scheduler.md)
+- [Rotating the secret](design/secret-rotation.md)
+- [Merging on the server](design/server-side-merge.md)
+- [The parts of a shard, and the path of a cold clone](design/shard-packages.md)
+- [What each shortcut is worth](design/shortcuts.md)
+- [Slow peers and idle connections](design/slow-peers.md)
+- [Stale disks](design/stale-disks.md)
+- [A status page that shows nothing false](design/status-page.md)
+- [Confirming a read without a round](design/term-reports.md)
+- [The number of threads of a node](design/thread-count.md)
+- [Tokens](design/tokens.md)
+- [Transport between nodes and workers](design/transport.md)
+- [Work that the limiter charged too late or not at all](design/uncharged-work.md)
+- [Delta cycles and the protocol version](design/valid-packs.md)
+- [Worker CPU in the main job](design/worker-cpu.md)
+- [Memory of workers and of a node](design/worker-memory.md)
+- [Worker pool](design/worker-pool.md)
+- [Who sequences a repository's writes](design/write-sequencing.md)
+
+## Measurements
+
+- [`.ci/run` took 44 minutes](measurements/ci-duration.md)
+- [Review of the changes to the fault tests since 5c1499f](measurements/fault-test-review.md)
+- [The cost of the fleet scenario](measurements/fleet-scenario.md)
+- [The cost of the main job](measurements/main-job.md)
+- [Measurements of release 0b2bdf3](measurements/measurements-0b2bdf3.md)
+- [Runs behind the current figures](measurements/measurements.md)
+- [The tail of the mixed scenario](measurements/mixed-scenario.md)
+- [Bottlenecks on separate machines](measurements/real-machines.md)
+- [Release 0b2bdf3 on separate machines](measurements/scale-0b2bdf3.md)
+- [The tail and the idle cost on 250 machines](measurements/scale-250-machines.md)
+- [The soak of release 0b2bdf3](measurements/soak-0b2bdf3.md)
+- [Keeping resource use level](measurements/soak.md)
+- [Results of long test runs](measurements/test-results.md)
+- [Three recorded hangs that do not reproduce](measurements/unexplained-stalls.md)
+- [What the upgrade tests cover](measurements/upgrade-test-coverage.md)
+
+## Bugs
+
+- [Abandoned content reads held the exclusive workers](bugs/abandoned-content-reads.md)
+- [A merge or revert refused an admitted object](bugs/admitted-object-refused.md)
+- [An amended copy suppressed its original](bugs/amended-copy.md)
+- [A refresh could not replace `release` by `release/1.0`](bugs/atomic-replacement.md)
+- [A graceful stop dropped queued audit records](bugs/audit-records-lost-at-exit.md)
+- [A crash lost audit records](bugs/audit-records-lost-in-crash.md)
+- [An accepted author time broke `git log`](bugs/author-time-zone.md)
+- [One wrong response of a bucket made `backup delete` destroy kept backups](bugs/backup-deletion-evidence.md)
+- [A page of a backup's listing exceeded the frame limit](bugs/backup-page-exceeds-frame.md)
+- [Retention kept only damaged backups](bugs/backup-retention-of-damaged-data.md)
+- [The batch example deleted a fork whose patch it had not collected](bugs/batch-example-broken-body.md)
+- [Blocked log output hung a ready node](bugs/blocked-log-output.md)
+- [A flaky test of busy repositories](bugs/busy-repositories-test.md)
+- [Idle cache files filled a low disk](bugs/cache-on-low-disk.md)
+- [Every collection of a repository failed until a restart](bugs/cached-pack-of-abandoned-rewrite.md)
+- [The catalog ended a node that had no free descriptor](bugs/catalog-descriptor-exhaustion.md)
+- [A large catalog crashed the receiver of its snapshot](bugs/catalog-import-memory.md)
+- [A catalog write on a full disk ended the node](bugs/catalog-write-on-full-disk.md)
+- [Certificates were loaded late, or too early](bugs/certificate-reloads.md)
+- [The fault checker blamed the product for a fork of a dropped collection](bugs/checker-housekeeping-versions.md)
+- [A worker stopped before exec hung its node](bugs/child-stopped-before-exec.md)
+- [Commands gave up after a node that was cut off from its peers](bugs/client-isolated-first-node.md)
+- [The Go client dropped a key, replaced bytes and skipped URLs](bugs/client-key-text-and-silent-node.md)
+- [A collection removed the fork point](bugs/collected-fork-point.md)
+- [`retaining_fork_names` named forks without a removed object](bugs/collected-gaps.md)
+- [`repo gc` waited forever for a paused node](bugs/collection-on-paused-node.md)
+- [A running collection kept a fork from flattening its parent](bugs/collection-prevents-flattening.md)
+- [Idempotency records held whole commit messages](bugs/commit-records.md)
+- [A compaction that committed after a collection lost a pushed object](bugs/compaction-after-collection.md)
+- [`compare` reported another rename than git](bugs/compare-base-name-rename.md)
+- [`compare` reported a rename that git does not](bugs/compare-fifth-source.md)
+- [`compare` ignored the base name in a tie](bugs/compare-rename-tie.md)
+- [Concurrent `init` commands split a cluster](bugs/concurrent-init.md)
+- [A conflicting landing got 504 in a rolling restart](bugs/conflict-in-rolling-restart.md)
+- [A lost compare-and-swap lacked `current_tip`](bugs/conflict-without-current-tip.md)
+- [A copy landed although the branch had its original](bugs/copy-below-the-base.md)
+- [A damaged shared clone file was served for a second](bugs/damaged-hot-pack.md)
+- [A damaged inode of a directory or temporary file stopped a node](bugs/damaged-inode-at-start.md)
+- [A database of a dropped history counted as a copy](bugs/database-ahead-of-log.md)
+- [A dead node blocked a rotation](bugs/dead-node-blocks-rotation.md)
+- [A dead node with one connection kept shards at two copies](bugs/dead-voter-blocks-promotion.md)
+- [A v0 clone failed if the default branch had an overlong name](bugs/default-branch-alias.md)
+- [A default branch named `refs/heads/NAME` became `NAME`](bugs/default-branch-with-ref-prefix.md)
+- [A merge refused its own default author](bugs/default-merge-author.md)
+- [The second push of `repo import --prune` overwrote other pushes](bugs/deferred-pruning-overwrote-push.md)
+- [A compaction expanded a repository 500 times](bugs/delta-expansion.md)
+- [A transient disk error gave a push 500](bugs/disk-error-status.md)
+- [A node that was down kept a shard from adding another](bugs/down-node-delays-learner.md)
+- [The drain of a node that could not store extents did not end](bugs/drain-of-failing-extent-store.md)
+- [Dropped nodes that have removed the survivor keep serving](bugs/dropped-nodes-with-own-placement-leader.md)
+- [Expired events ended the retention of a commit](bugs/dropped-targets.md)
+- [A second process with a copied name and address kept running](bugs/duplicate-name-and-address.md)
+- [A node that was upgraded early stopped every node of 0b2bdf3](bugs/early-node-raises-version.md)
+- [An edited, reverted insertion landed again](bugs/edited-insertion-lands-again.md)
+- [All seeds on empty disks](bugs/emptied-seeds.md)
+- [A commit body of empty changes killed workers](bugs/empty-changes-expand.md)
+- [An empty field lifted a restriction](bugs/empty-restrictions.md)
+- [Stopping a dropped history with the map's epoch record: undone](bugs/epoch-record-admits-stale-disk.md)
+- [At the connection limit, requests lost their connection instead of getting 429](bugs/evicted-connections.md)
+- [The copy of an applied push got 429 at the connection limit](bugs/evicted-push-copy.md)
+- [Feeds, renames and conflicts merged names that are not UTF-8](bugs/exact-names-in-responses.md)
+- [An expiry during a change of leader had no audit record](bugs/expiry-audit-record.md)
+- [Expiries lost their audit records while the log output was blocked](bugs/expiry-with-blocked-log.md)
+- [An extent repair outlived its file store](bugs/extent-repair-outlives-store.md)
+- [A failed disk went unnoticed without writes](bugs/failed-idle-disk.md)
+- [A failed import hid a deleted repository](bugs/failed-import-cleanup.md)
+- [A node that could not store extents gave its shards to a full disk](bugs/failing-extent-store-yields-to-full-disk.md)
+- [Lagging replicas reported databases of released repositories as damaged](bugs/false-report-of-damaged-database.md)
+- [A clean restart logged that the disk had lost acknowledged entries](bugs/false-report-of-lost-entries.md)
+- [A leader with a faulty network demoted a healthy voter](bugs/faulty-leader-demotes-voter.md)
+- [The feed of a restored repository could not start at 0](bugs/feed-after-restore.md)
+- [An open feed lost the last updates before a deletion](bugs/feed-before-deletion.md)
+- [A removal that dropped nothing invalidated namespace cursors](bugs/feed-cursor-after-removal.md)
+- [An expired repository cursor got 200](bugs/feed-expired-cursor-status.md)
+- [Another namespace's events could expire an idle feed's cursor](bugs/feed-idle-namespace.md)
+- [A restricted fork's feed reported its inherited refs](bugs/feed-inherited-refs.md)
+- [`cursor=0` could expire on a full namespace feed](bugs/feed-oldest-event.md)
+- [Namespace feeds discarded a recreated shard's pushes](bugs/feed-recreated-shard.md)
+- [A large clone with a Bearer credential got 401](bugs/fetch-probe.md)
+- [The first landing in every fork read a day of replayed commits](bugs/first-landing-in-fork.md)
+- [A flipped bit in a chunk's key deleted a pack on every replica](bugs/flipped-chunk-key.md)
+- [A flipped version bit was taken for a later release](bugs/flipped-version-bits.md)
+- [A forced removal revived a dropped history](bugs/forced-removal-revives-dropped-history.md)
+- [A connection of another cluster outlived the check of its id](bugs/foreign-connection-before-map.md)
+- [A node on another cluster's data directory](bugs/foreign-data-directory.md)
+- [`init` and the recovery of shard 0 revived expired keys](bugs/forgotten-retirements.md)
+- [A shallow clone of a fork uploaded its whole tree](bugs/fork-cloned-tips.md)
+- [A new default branch moved the fork point](bugs/fork-point-default-branch.md)
+- [Forks of a deep parent waited for its whole collection](bugs/fork-waits-for-collection.md)
+- [The fork of a deep chain waits for a copy](bugs/fork-waits-for-flattening.md)
+- [A one-line edit counted as a whole file](bugs/frequent-lines.md)
+- [A full backup was superseded by a concurrent one, and was not continued](bugs/full-backup-overlap-and-continuation.md)
+- [A full log disk lost the audit records of acknowledged changes](bugs/full-log-disk-loses-audit-records.md)
+- [With the log on a full data disk, deletions were refused](bugs/full-log-disk-refuses-deletions.md)
+- [A request that stalled before its gzip header could not be evicted](bugs/gzip-header-before-eviction.md)
+- [A healthy fork was told that it can only be deleted](bugs/healthy-fork-reported-lost.md)
+- [The refusal of a hidden object takes longer](bugs/hidden-object-timing.md)
+- [One hung database file blocked its repository](bugs/hung-database-file.md)
+- [Commits in CP932 and other iconv encodings were not converted](bugs/iconv-encoding-names.md)
+- [One token could store any number of idempotency records](bugs/idempotency-record-limit.md)
+- [An import changed or deleted data that it had not created](bugs/import-changed-other-data.md)
+- [An import from a URL failed with `safe.bareRepository=explicit`](bugs/import-explicit-bare.md)
+- [A refresh could not rename the default branch `release` to `release/2`](bugs/import-nested-default-branch.md)
+- [An import overwrote a repository that took the name meanwhile](bugs/import-overwrote-replacement.md)
+- [A restore pinned only one of two versions with the same sequence number](bugs/import-pins-with-one-seq.md)
+- [A refresh misjudged whether its push had been sent](bugs/import-proxy-503.md)
+- [One lost response failed an import](bugs/import-push-retry.md)
+- [A refresh used ambiguous refspecs, and sent history again after an amend](bugs/import-refresh-refspecs.md)
+- [A refresh with settings failed in one failover](bugs/import-settings-check-failover.md)
+- [`repo import` of a URL failed with the oldest supported git](bugs/import-with-git-2.31.md)
+- [A node's first log line joined the incomplete line of its predecessor](bugs/incomplete-log-line.md)
+- [A purge of the parent ended the retention in its fork](bugs/inherited-garbage-retention.md)
+- [A repeated `init` called a node a member of cluster ""](bugs/init-during-activation.md)
+- [`init` reported success on a serving cluster](bugs/init-on-serving-cluster.md)
+- [An interrupted snapshot destroyed the replica's own versions](bugs/interrupted-snapshots.md)
+- [JGit resends a push whose response was lost](bugs/jgit-resends-push.md)
+- [JGit gets an unknown outcome for an exceeded quota](bugs/jgit-unknown-rejection.md)
+- [A lagging node with a full disk never freed it](bugs/lagging-full-disk.md)
+- [A merge above a limit got 409](bugs/landing-limit-status.md)
+- [A landing REST commit undid a concurrent mode change](bugs/landing-mode.md)
+- [One token could store any number of landing rows](bugs/landing-row-limit.md)
+- [Reading a commit of 16 MiB killed workers](bugs/large-commit-json.md)
+- [A merge of a large file was refused although nothing was reverted](bugs/large-file-merge-refused.md)
+- [The trial merge of large files let a revert be undone](bugs/large-file-trial-undoes-revert.md)
+- [Large results of one repository expired the attempts of others](bugs/large-results-expired-attempts.md)
+- [A node with one connected peer kept its leaderships](bugs/leader-with-one-connected-peer.md)
+- [A learner's epoch deposed the leader of a forced recovery](bugs/learner-epoch.md)
+- [A shard whose only copy is a learner](bugs/learner-only-shard.md)
+- [One missing database kept a shard at one copy](bugs/learners-without-database.md)
+- [`compare` called text files binary during an upgrade](bugs/line-counts-during-upgrade.md)
+- [One long branch name broke every pull](bugs/long-ref-component.md)
+- [A node could exit without its fatal message](bugs/lost-fatal-message.md)
+- [A restore test sometimes destroyed every copy of its fork](bugs/lost-shard-test-precondition.md)
+- [One low disk ended the restore windows of its shards](bugs/low-disk-restore-windows.md)
+- [A replica with a low disk repeated its snapshot without end](bugs/low-disk-snapshot-loop.md)
+- [The map of a lost recovery replaced the running one](bugs/map-of-lost-recovery.md)
+- [A request above a worker's memory invited retries](bugs/memory-limit-status.md)
+- [A squash or rebase from a fork always got 503 on a slow disk](bugs/merge-before-installation.md)
+- [A merge during a collection got a final 400](bugs/merge-during-collection.md)
+- [A merge that raced with a prune was not repeated](bugs/merge-retry-reasons.md)
+- [A merging pull landed a reverted change again](bugs/merged-original.md)
+- [A mirror push replaced an overlong ref by its alias](bugs/mirror-push-of-alias.md)
+- [Open: a rejected push gets an unknown outcome while releases are mixed](bugs/mixed-gateways-unknown-outcome.md)
+- [A move waits for a node that cannot store extents, even if it drains](bugs/move-waits-for-failing-extent-store.md)
+- [A firewall test failed on a kernel with Multipath TCP](bugs/multipath-tcp-test-listener.md)
+- [A repeated namespace deletion reported no more repositories](bugs/namespace-deletion-reused-plan.md)
+- [A namespace purge ended the window of a concurrent deletion](bugs/namespace-purge-kept-windows.md)
+- [The main job was refused beside six tenants](bugs/neighbour-refusals.md)
+- [Behind the shipped nginx, an applied deletion got 503](bugs/nginx-copy-refused.md)
+- [Behind the shipped nginx, PUT and DELETE got 502 while a node was dead](bugs/nginx-dead-node.md)
+- [The status listed a node that `remove` did not know](bugs/node-of-dropped-history.md)
+- [A landing with an old author time reads every later commit](bugs/old-author-date-landing.md)
+- [A tree deeper than 2,048 levels passed on top of an old index](bugs/old-index-depth.md)
+- [Caches of open files used every descriptor](bugs/open-file-caches.md)
+- [Open limits of tokens, idempotency keys and retries](bugs/open-token-and-retry-limits.md)
+- [Purging a chain of forks left pins without a fork](bugs/orphaned-pins-of-purged-chain.md)
+- [Mutations of safety rules that no longer tested anything](bugs/outdated-mutations.md)
+- [Valid concurrent writes got 413](bugs/oversized-write-batch.md)
+- [A refused ref left a partial import](bugs/partial-first-import.md)
+- [A paused placement leader accepted a retired admin token](bugs/paused-leader-accepts-retired-token.md)
+- [A returning node's placement update crashed the survivor at every start](bugs/placement-update-of-dropped-history.md)
+- [A prune across a failover reported no removed objects](bugs/prune-count-after-failover.md)
+- [A prune between two rounds of a protocol v0 fetch failed it](bugs/prune-during-negotiation.md)
+- [`repo import --prune` ignored a source without refs](bugs/prune-from-empty-source.md)
+- [A namespace token's prune sampled only 128 of its own objects](bugs/prune-samples-half.md)
+- [Pruning the refs of purged forks exceeded a worker's memory](bugs/pruning-memory.md)
+- [A purge with the id of a deleted repository left it restorable](bugs/purge-with-id-of-deleted-repository.md)
+- [An expired token could finish a push for hours](bugs/push-after-token-expiry.md)
+- [`compare` was quadratic for two edited lines](bugs/quadratic-comparison.md)
+- [The landing after a merging pull took quadratic work](bugs/quadratic-merging-pull.md)
+- [The quota miscounted copied data](bugs/quota-of-copies.md)
+- [Copies that 679e562 made counted against the quota](bugs/quota-of-old-copies.md)
+- [A squash that raced with a push published the source's version of a file](bugs/racing-squash.md)
+- [A read grant outlived its repository through a fork](bugs/read-grants-through-forks.md)
+- [A reverted change landed again after 10,000 commits that were not replayed](bugs/reapplied-after-many-commits.md)
+- [`git pull --rebase` landed a reverted change again](bugs/reapplied-commit.md)
+- [A REST write that a forced recovery had dropped was recorded as a success](bugs/recorded-dropped-write.md)
+- [A finished recovery was reported as still running](bugs/recovery-misses-new-voter.md)
+- [A refused refresh had already changed refs](bugs/refresh-checks-settings-first.md)
+- [A creation got 401, but was applied without an audit record](bugs/refused-creation-applied.md)
+- [A rejected push let a copy apply after a change of owner](bugs/rejected-push-advertisement.md)
+- [Relays lengthen the handshake queue of a slow node](bugs/relays-lengthen-handshake-queue.md)
+- [The backup command of 5c1499f omits what cluster version 4 adds](bugs/released-backup-command.md)
+- [A repair could leave the database of a deleted repository](bugs/released-database-copy.md)
+- [A `land` commit from before cluster version 4 can get 504 on repetition](bugs/released-landing-replay.md)
+- [A plain removal of the only copy](bugs/removal-of-only-copy.md)
+- [A landing was refused although it removed the restored change](bugs/removed-change-refused.md)
+- [`compare` missed renames and counted lines of binary files](bugs/rename-kinds.md)
+- [The first read of a fork with renamed refs causes an OOM kill](bugs/renamed-refs-oom-kill.md)
+- [One advertisement was recorded twice, and admitted a copy](bugs/repeated-advertisement.md)
+- [A repeated change was refused as undone](bugs/repeated-change-refused.md)
+- [Cluster operations ignored their idempotency key](bugs/repeated-cluster-operations.md)
+- [A revert was undone where Git aligns repeated lines differently](bugs/repeated-lines-aligned-differently.md)
+- [Merging pulls of small repetitive texts can be refused](bugs/repeated-lines-refusals.md)
+- [Repeated REST writes ran again](bugs/repeated-rest-writes.md)
+- [A repeated request got another token after a rotation](bugs/replay-after-rotation.md)
+- [The replay of an idempotency key ignored the repository id](bugs/replay-ignored-repository-id.md)
+- [A replica without its databases counted as a copy](bugs/replica-without-databases.md)
+- [A request outlasted the key of its token](bugs/request-outlasts-rotation.md)
+- [The shipped nginx applied a deletion twice](bugs/resent-deletions.md)
+- [The copy of a landing without a ref event undid a rewind](bugs/resent-landing-without-event.md)
+- [A proxy's copy was applied after a restart of the owner](bugs/resent-push-after-restart.md)
+- [Resent pushes were applied twice](bugs/resent-push-applied-twice.md)
+- [A repeated restore left forks without their parent](bugs/restore-after-failed-parent.md)
+- [A restore called unreadable forks present](bugs/restore-after-lost-ancestor.md)
+- [A restore counted a fork that inherits a lost pack as present](bugs/restore-beside-lost-pack.md)
+- [Two leads about restores that did not repeat](bugs/restore-leads.md)
+- [One damaged version failed the restore of intact forks](bugs/restore-of-damaged-version.md)
+- [After disk pressure, a restore returned an earlier repository of the name](bugs/restore-of-earlier-holder.md)
+- [A fork with 99,000 kept tags could not be restored](bugs/restore-of-large-tag-list.md)
+- [A restore attached a fork to a damaged pack of the cluster](bugs/restore-shared-damaged-pack.md)
+- [One broken ref made a whole repository unrestorable](bugs/restore-with-broken-ref.md)
+- [A restored database kept a pruned secret](bugs/restored-collected-range.md)
+- [A restored descendant retains later objects of its ancestor](bugs/restored-descendant-retains-later-objects.md)
+- [Collecting a restored parent destroyed its separately restored fork](bugs/restored-fork-pin-lineage.md)
+- [A fork of a restored fork collected an object within its retention](bugs/restored-former-targets.md)
+- [A restore hid the forks that retain pruned objects](bugs/restored-retaining-forks.md)
+- [A restore revived revoked namespace tokens](bugs/restored-revocations.md)
+- [A restored fork escaped the deletion of its namespace](bugs/restored-self-protections.md)
+- [A restored unwritten parent named a missing commit](bugs/restored-unwritten-parent.md)
+- [A resumed clone was planned on a later version](bugs/resumed-clone-version.md)
+- [A retained collection cancelled the erasure of an earlier one](bugs/retained-collection-cancels-erasure.md)
+- [Unread responses kept their request bodies in memory](bugs/retained-request-bodies.md)
+- [A prune named forks that had no removed object](bugs/retaining-forks-after-lineage-change.md)
+- [A prune did not name a fork whose merge copied the objects](bugs/retaining-forks-of-copied-merges.md)
+- [`retaining_forks` omitted descendants with a copy](bugs/retaining-forks-with-copies.md)
+- [A refused URL ended a command with URLs untried](bugs/retry-after-timeout.md)
+- [Two nodes that return after a forced recovery](bugs/returning-majority.md)
+- [A returning node accepted a retired admin token](bugs/returning-node-accepts-retired-token.md)
+- [A node that missed a rotation answered 401 to valid tokens](bugs/returning-node-answers-401.md)
+- [A merging pull lands a reverted change again after a file was emptied](bugs/revert-undone-after-emptied-file.md)
+- [A merging pull lands the rest of a reverted change after an edit](bugs/revert-undone-after-later-edit.md)
+- [A merging pull restored a reverted line in a text without unique lines](bugs/revert-undone-among-repeated-lines.md)
+- [A reverted change lands again with a merged branch](bugs/revert-undone-by-merged-branch.md)
+- [A merge of the copy on another branch restored a reverted change](bugs/revert-undone-by-sibling-copy.md)
+- [A merging pull restored a reverted change in a split or large file](bugs/revert-undone-in-unmergeable-file.md)
+- [A reverted deletion landed again after a rename](bugs/reverted-deletion-after-rename.md)
+- [A merge after the revert of a revert was refused](bugs/reverted-revert-refused.md)
+- [A running collection outlasted the revocation of its token](bugs/revocation-during-collection.md)
+- [A new landing gets an unknown outcome if its branch is rewound during the push](bugs/rewound-landing-outcome.md)
+- [`search` could not find a carriage return](bugs/search-carriage-return.md)
+- [A search refused text that is not UTF-8](bugs/search-for-invalid-utf8.md)
+- [A search for U+FFFD matched invalid bytes](bugs/search-for-replacement-character.md)
+- [`search` missed matches in lines above 1 MiB](bugs/search-long-line.md)
+- [The response to `PUT refs` omitted `name_base64`](bugs/set-ref-exact-name.md)
+- [`--shallow-exclude` did not resolve the alias of an overlong ref](bugs/shallow-exclude-alias.md)
+- [A repeated ref update gets an unknown outcome beside another push of its token](bugs/shared-token-repetition.md)
+- [A delta of 2 bytes made a repository unclonable](bugs/short-delta.md)
+- [Silent connections delayed every push](bugs/silent-connections-delay.md)
+- [A slow node declared its connections faulty during a repair](bugs/slow-handshakes-are-no-fault.md)
+- [A drain onto a node with very slow syncs stalls under steady writes](bugs/slow-learner-never-caught-up.md)
+- [A slow reader held a worker once the buffers were full](bugs/slow-reader-holds-worker.md)
+- [Under steady large pushes, a replica with a slow disk never became a voter](bugs/slow-replica-never-votes.md)
+- [`recreate-shard` emptied a shard that a slow node held](bugs/slow-survivor.md)
+- [A paused node hung a command](bugs/stalled-client-transfers.md)
+- [Two tests of stalled responses could deadlock](bugs/stalled-response-test-deadlock.md)
+- [The status reported versions and keys before nodes used them](bugs/status-ahead-of-nodes.md)
+- [The status hid the rise of the cluster version](bugs/status-hides-version-rise.md)
+- [Three statements about the status page were wrong](bugs/status-page-texts.md)
+- [A stream to a node with a blocked port waited for five minutes](bugs/stream-behind-firewall.md)
+- [A chain of forks outgrew a worker with superseded refs](bugs/superseded-refs.md)
+- [A node served and spread a pack file that had the name of another](bugs/swapped-extent-files.md)
+- [The third replay forgot the original](bugs/third-copy.md)
+- [Overload reset TLS connections instead of refusing requests](bugs/tls-overload-resets.md)
+- [A tombstone of a lost epoch stopped a recreated shard](bugs/tombstone-stops-recreated-shard.md)
+- [A merging pull restored a reverted change in a moved file that has a more similar copy](bugs/trial-merge-base-name.md)
+- [A merging pull delayed all pushes by 1.3 s for each repetitive file](bugs/trial-merge-many-repetitive-files.md)
+- [A truncated error body was a final error without a code](bugs/truncated-error-body.md)
+- [A checkpoint delayed the exit after SIGTERM](bugs/uncancellable-checkpoint.md)
+- [One uncommitted entry retained a node's whole log](bugs/uncommitted-tail-retains-log.md)
+- [Leads that have no reproduction yet](bugs/unconfirmed-leads.md)
+- [A go-git fetch into a shallow clone lacked the objects of a revert](bugs/undeclared-shallow-client.md)
+- [The check of `blobs/` missed some faults](bugs/undetected-extent-directory-faults.md)
+- [A running voter awaited a lost one after its peer's forced recovery](bugs/unforced-voter-awaits-lost-voter.md)
+- [Deleted ancestors that were never freed](bugs/unfreed-ancestors.md)
+- [Pushes got a false or unknown outcome](bugs/unknown-push-outcomes.md)
+- [The copy of a landing without a forwarding header landed again after a restart](bugs/unmarked-landing-copy.md)
+- [A database that could not be opened was not treated as damaged](bugs/unopenable-database.md)
+- [An extent file with a damaged inode was never replaced](bugs/unopenable-extent-file.md)
+- [One unreadable block stopped a whole restore](bugs/unreadable-backup-blocks.md)
+- [A damaged secret file became a new secret](bugs/unusable-secret-files.md)
+- [A rewind during a cross-repository rebase made a compaction delete a push](bugs/unused-reduced-pack.md)
+- [Two flipped bits passed verification and stopped checkpoints](bugs/unverified-database-bits.md)
+- [A checkpoint built on damaged rows](bugs/unverified-key-columns.md)
+- [A node that could not store extents stayed leader](bugs/unwritable-extent-directory.md)
+- [Git with `http.userAgent` resent a push through the shipped haproxy](bugs/user-agent-resends-push.md)
+- [A directory with 300,000 subdirectories could not be cloned](bugs/wide-directory.md)
+- [A write token multiplies its quota by forking](bugs/write-token-multiplies-quota.md)
+- [A fork acknowledged a push on a version that a forced recovery had dropped](bugs/writes-on-a-lost-layer.md)
