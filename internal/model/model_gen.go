@@ -4027,8 +4027,8 @@ func (z *RepoSettings) Msgsize() (s int) {
 func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Seq == 0 {
 		zb0001Len--
@@ -4065,6 +4065,10 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Namespace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.OwnerTerm == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4159,6 +4163,11 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "w"
 			o = append(o, 0xa1, 0x77)
 			o = msgp.AppendUint64(o, z.Namespace)
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "ot"
+			o = append(o, 0xa2, 0x6f, 0x74)
+			o = msgp.AppendUint64(o, z.OwnerTerm)
 		}
 	}
 	return
@@ -4330,6 +4339,12 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Namespace")
 				return
 			}
+		case "ot":
+			z.OwnerTerm, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OwnerTerm")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4354,7 +4369,7 @@ func (z *RepoState) Msgsize() (s int) {
 	for za0003 := range z.ForkBranches {
 		s += msgp.StringPrefixSize + len(z.ForkBranches[za0003])
 	}
-	s += 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	s += 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 3 + msgp.Uint64Size
 	return
 }
 

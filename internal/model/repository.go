@@ -82,6 +82,9 @@ type RepoState struct {
 	FirstRewindSeq uint64 `msg:"R,omitempty"`
 	// Namespace is scheduler.Key.Namespace. It is set only by Repository.GetActorState, and never stored.
 	Namespace uint64 `msg:"w,omitempty"`
+	// OwnerTerm, unless it is 0, is the Raft term of the owner that read this state as the repository's current one.
+	// It is set only in calls to an actor, and never stored.
+	OwnerTerm uint64 `msg:"ot,omitempty"`
 }
 
 // GetSnapshot names the repository's own layer in this state.

@@ -62,6 +62,7 @@ func serveContent(w http.ResponseWriter, r *http.Request, host *actor.Host) erro
 	if _, err := state.UnmarshalMsg(encodedState); err != nil {
 		return err
 	}
+	host.AdvanceOvertakenState(r.Context(), &state)
 	view, err := host.OpenView(r.Context(), &state)
 	if err != nil {
 		return err

@@ -14,6 +14,13 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
+// getCurrentState returns the state of a record that l has just read. A later state of this term can answer a read of it.
+func (l leader) getCurrentState(repository *model.Repository) model.RepoState {
+	state := repository.GetActorState()
+	state.OwnerTerm = l.term
+	return state
+}
+
 // callActor runs method on the repository's actor.
 func callActor[Q, R any](ctx context.Context, l leader, id model.RepoID, method transport.Method[Q, R], request *Q) (*R, error) {
 	return runOnWorker(ctx, l, id, func() (*R, error) { return worker.Call(ctx, l.service.config.Workers, id, method, request) })

@@ -24,7 +24,7 @@ func (s *Service) serveContent(w http.ResponseWriter, request *http.Request) err
 		return err
 	}
 	response, err := runOnWorker(ctx, l, repository.State.ID, func() (*http.Response, error) {
-		return s.config.Workers.RequestContent(ctx, repository.GetActorState(), call.RequestURI, call.Body)
+		return s.config.Workers.RequestContent(ctx, l.getCurrentState(repository), call.RequestURI, call.Body)
 	})
 	if err != nil {
 		return err

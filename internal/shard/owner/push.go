@@ -130,7 +130,7 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	if repository, err = l.creditEarlierCopies(repository, batch); err != nil {
 		return err
 	}
-	request := &actorapi.PrepareRequest{Repo: repository.GetActorState(), SizeBytes: repository.SizeBytes, ClusterVersion: l.service.config.Directory.GetClusterVersion()}
+	request := &actorapi.PrepareRequest{Repo: l.getCurrentState(repository), SizeBytes: repository.SizeBytes, ClusterVersion: l.service.config.Directory.GetClusterVersion()}
 	request.KeepsLineage = l.isFlatteningRefused(repository)
 	batch = l.dropCopies(&request.Repo, batch)
 	if len(batch) == 0 {

@@ -41,7 +41,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 	if err != nil {
 		return nil, err
 	}
-	state := new(repository.GetActorState())
+	state := new(l.getCurrentState(repository))
 	response, err := admitCommand(repository)
 	if err != nil {
 		return nil, err
@@ -134,7 +134,7 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 	if err != nil {
 		return nil, err
 	}
-	request := &actorapi.FetchRequest{Repo: repository.GetActorState(), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack}
+	request := &actorapi.FetchRequest{Repo: l.getCurrentState(repository), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack}
 	if call.ProtocolV2 && uploadpack.IsListRefsRequest(call.Body) {
 		request.DefersLongList = call.DefersLongList
 		return l.serveListRefs(ctx, request)

@@ -59,6 +59,8 @@ type actor struct {
 	mutex sync.Mutex
 	// committed is ordered newest first. The older ones serve reads that a push overtook.
 	committed [3]*version
+	// newestState is the latest state with an OwnerTerm that a call has named.
+	newestState model.RepoState
 	// prepared is the result of the last Prepare. It may never commit.
 	prepared *version
 	// histories is nil before the first landing, and while a batch uses it.
@@ -110,6 +112,7 @@ func (v *version) getStore(ctx context.Context) *odb.Store {
 func (h *Host) advanceActor(ctx context.Context, active *actor, state *model.RepoState) (*version, error) {
 	active.mutex.Lock()
 	defer active.mutex.Unlock()
+	active.recordState(state)
 	if active.prepared.matches(state) {
 		active.addCommitted(active.prepared)
 	}

@@ -27,6 +27,9 @@ var errVersionReplaced = status.Errorf(status.Conflict, "the version of the resu
 
 // Fetch implements actorapi.Fetch.
 func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*actorapi.FetchResponse, error) {
+	if request.ResumedVersion == nil {
+		h.AdvanceOvertakenState(ctx, &request.Repo)
+	}
 	state, err := selectFetchState(request)
 	if err != nil {
 		return nil, err

@@ -22,6 +22,7 @@ func (h *Host) ListRefs(ctx context.Context, request *actorapi.ListRefsRequest) 
 	if len(request.Candidates) > 0 {
 		return h.selectVisibleCandidates(ctx, request)
 	}
+	h.AdvanceOvertakenState(ctx, &request.Repo)
 	_, committed, err := h.getVersion(ctx, &request.Repo)
 	if err != nil {
 		return nil, err

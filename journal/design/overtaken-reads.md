@@ -1,0 +1,1 @@
+# A read that pushes have overtaken
