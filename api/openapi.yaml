@@ -584,6 +584,7 @@ components:
   schemas:
     NamePart: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$" }
     ObjectID: { type: string, pattern: "^[0-9a-f]{40}([0-9a-f]{24})?$" }
+    Landing: { type: string, enum: [merge, rebase], description: "How a push to refs/land/BRANCH is combined with a branch that has moved. By default merge, and in a fork the value of its parent." }
     MaxBytes: { type: integer, format: int64, minimum: 0, description: "The limit on size_bytes plus 64 bytes and the name of each ref that is not inherited. In a request, 0 selects the cluster's default." }
     Labels: { type: object, maxProperties: 16, additionalProperties: { type: string, maxLength: 256, description: "At most 256 bytes of UTF-8." } }
     ReadRepos: { type: array, maxItems: 32, items: { type: string }, description: "Further repositories that the token may read. A namespace write token may also fork them." }
@@ -622,6 +623,7 @@ components:
         object_format: { type: string, enum: [sha1, sha256] }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
+        landing: { $ref: "#/components/schemas/Landing" }
         max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
         size_bytes: { type: integer, format: int64, description: "One copy of its own packs." }
@@ -647,6 +649,7 @@ components:
         ttl_seconds: { type: integer, format: int64 }
         object_format: { type: string, enum: [sha1, sha256] }
         deny_force_push: { type: boolean }
+        landing: { $ref: "#/components/schemas/Landing" }
         max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
         access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
@@ -664,6 +667,7 @@ components:
         keep_tags: { type: boolean, description: "With ref or commit, also keep the tags of the commits in that history." }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
+        landing: { $ref: "#/components/schemas/Landing" }
         max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
         access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
@@ -677,6 +681,7 @@ components:
         default_branch: { type: string }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
+        landing: { $ref: "#/components/schemas/Landing" }
         max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
     GarbageCollectionRequest:

@@ -5,6 +5,14 @@ import (
 	"time"
 )
 
+// The values of the setting landing, which says how a push to refs/land/BRANCH is combined with a branch that has moved.
+const (
+	// LandingMerge adds a merge commit. It is the default.
+	LandingMerge = "merge"
+	// LandingRebase replays the commits on the tip.
+	LandingRebase = "rebase"
+)
+
 // Repository describes a repository.
 type Repository struct {
 	ID            string `json:"id"`
@@ -21,6 +29,7 @@ type Repository struct {
 	ObjectFormat  string            `json:"object_format"`
 	ReadOnly      bool              `json:"read_only"`
 	DenyForcePush bool              `json:"deny_force_push"`
+	Landing       string            `json:"landing"`
 	Labels        map[string]string `json:"labels,omitempty"`
 	// SizeBytes is the size of one copy of the repository's own packs. InheritedBytes is the
 	// size of the packs that it shares with its ancestors.
@@ -57,6 +66,8 @@ type CreateRequest struct {
 	DenyForcePush bool   `json:"deny_force_push,omitempty"`
 	Labels        Labels `json:"labels,omitempty"`
 	MaxBytes      int64  `json:"max_bytes,omitempty"`
+	// Landing is LandingMerge, the default, or LandingRebase.
+	Landing string `json:"landing,omitempty"`
 	// Access, ReadRepos and TokenLabel describe the returned token, like the fields of TokenRequest.
 	// Access defaults to AccessWrite.
 	Access     string   `json:"access,omitempty"`
@@ -77,6 +88,8 @@ type ForkRequest struct {
 	DenyForcePush bool   `json:"deny_force_push,omitempty"`
 	Labels        Labels `json:"labels,omitempty"`
 	MaxBytes      int64  `json:"max_bytes,omitempty"`
+	// Landing defaults to that of the parent.
+	Landing string `json:"landing,omitempty"`
 	// Access, ReadRepos and TokenLabel are those of CreateRequest.
 	Access     string   `json:"access,omitempty"`
 	ReadRepos  []string `json:"read_repos,omitempty"`
@@ -90,6 +103,7 @@ type UpdateRequest struct {
 	DefaultBranch *string `json:"default_branch,omitempty"`
 	ReadOnly      *bool   `json:"read_only,omitempty"`
 	DenyForcePush *bool   `json:"deny_force_push,omitempty"`
+	Landing       *string `json:"landing,omitempty"`
 	// MaxBytes 0 selects the cluster's default.
 	MaxBytes *int64 `json:"max_bytes,omitempty"`
 	// Labels replaces all labels. An empty map removes them.

@@ -18,6 +18,7 @@ const (
 	ttlHelp           = "delete the repository after this time, such as 90m or 24h"
 	labelHelp         = "a label by which listings can filter; can be repeated"
 	maxBytesHelp      = "limit on the repository's own bytes, such as 500MB; 0 is the cluster's default"
+	landingHelp       = "how a push to refs/land/BRANCH joins a branch that has moved: merge or rebase"
 	readOnlyHelp      = "reject every push"
 	denyForcePushHelp = "reject pushes that rewind or delete a branch"
 )
@@ -42,6 +43,7 @@ func newRepoCreateCommand() *cobra.Command {
 	flags.StringVar(&input.ObjectFormat, "object-format", "sha1", "sha1 or sha256")
 	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
 	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)
+	flags.StringVar(&input.Landing, "landing", "", landingHelp+" (default merge)")
 	flags.Var((*byteCount)(&input.MaxBytes), "max-bytes", maxBytesHelp)
 	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
 	addTokenFlags(flags, &input.Access, &input.ReadRepos, "token-label", &input.TokenLabel)
@@ -66,6 +68,7 @@ func newRepoForkCommand() *cobra.Command {
 	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
 	flags.BoolVar(&input.ReadOnly, "read-only", false, readOnlyHelp)
 	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)
+	flags.StringVar(&input.Landing, "landing", "", landingHelp+" (default: as in the parent)")
 	flags.Var((*byteCount)(&input.MaxBytes), "max-bytes", maxBytesHelp)
 	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
 	addTokenFlags(flags, &input.Access, &input.ReadRepos, "token-label", &input.TokenLabel)
@@ -130,7 +133,7 @@ func newRepoShowCommand() *cobra.Command {
 
 func newRepoUpdateCommand() *cobra.Command {
 	var ttl, maxBytes int64
-	var defaultBranch string
+	var defaultBranch, landing string
 	var readOnly, denyForcePush bool
 	var labels labelMap
 	var command *cobra.Command
@@ -144,6 +147,7 @@ func newRepoUpdateCommand() *cobra.Command {
 			DefaultBranch: selectIfChanged(command, "default-branch", &defaultBranch),
 			ReadOnly:      selectIfChanged(command, "read-only", &readOnly),
 			DenyForcePush: selectIfChanged(command, "deny-force-push", &denyForcePush),
+			Landing:       selectIfChanged(command, "landing", &landing),
 			MaxBytes:      selectIfChanged(command, "max-bytes", &maxBytes),
 			Labels:        api.Labels(labels),
 		}))
@@ -153,6 +157,7 @@ func newRepoUpdateCommand() *cobra.Command {
 	flags.StringVar(&defaultBranch, "default-branch", "", "the branch that a clone checks out")
 	flags.BoolVar(&readOnly, "read-only", false, readOnlyHelp+"; undo with --read-only=false")
 	flags.BoolVar(&denyForcePush, "deny-force-push", false, denyForcePushHelp+"; undo with --deny-force-push=false")
+	flags.StringVar(&landing, "landing", "", landingHelp)
 	flags.Var((*byteCount)(&maxBytes), "max-bytes", maxBytesHelp)
 	flags.Var(&labels, "label", "replaces all labels; can be repeated, and --label '' removes them")
 	return command
@@ -175,6 +180,9 @@ func (s *session) printRepository(r *api.Repository, err error) error {
 		fmt.Fprintf(table, "name\t%s\nid\t%s\nremote\t%s\nparent\t%s\n", r.Name, r.ID, r.Remote, cmp.Or(r.Parent, "-"))
 		fmt.Fprintf(table, "default branch\t%s\nobject format\t%s\n", r.DefaultBranch, r.ObjectFormat)
 		fmt.Fprintf(table, "read-only\t%t\ndeny force push\t%t\n", r.ReadOnly, r.DenyForcePush)
+		if r.Landing != "" {
+			fmt.Fprintf(table, "landing\t%s\n", r.Landing)
+		}
 		fmt.Fprintf(table, "size\t%s own, %s inherited\n", humanize.IBytes(uint64(r.SizeBytes)), humanize.IBytes(uint64(r.InheritedBytes)))
 		if r.MaxBytes > 0 {
 			fmt.Fprintf(table, "limit\t%s\n", humanize.IBytes(uint64(r.MaxBytes)))

@@ -33,7 +33,7 @@ func (s *Server) createRepository(c *call) error {
 		DenyForcePush: input.DenyForcePush,
 		MaxBytes:      input.MaxBytes,
 	}
-	return s.sendCreated(c, request, input.Labels, tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos})
+	return s.sendCreated(c, request, input.Labels, input.Landing, tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos})
 }
 
 func (s *Server) forkRepository(c *call) error {
@@ -61,14 +61,17 @@ func (s *Server) forkRepository(c *call) error {
 	if c.claims.Scope == auth.RepositoryScope {
 		request.Limits = &shardapi.ForkLimits{TokenExpiresAt: c.claims.ExpiresAt + maxClockSkew.Milliseconds()}
 	}
-	return s.sendCreated(c, request, input.Labels, tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos})
+	return s.sendCreated(c, request, input.Labels, input.Landing, tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos})
 }
 
-func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels map[string]string, options tokenOptions) error {
-	var labelsErr error
+func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels map[string]string, landing string, options tokenOptions) error {
+	var labelsErr, landingErr error
+	if landing != "" {
+		request.Landing, landingErr = s.parseLandingMode(landing)
+	}
 	request.Labels, labelsErr = s.convertLabels(labels)
 	options.access = cmp.Or(options.access, api.AccessWrite)
-	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), s.checkMaxBytes(request.MaxBytes), labelsErr, s.checkTokenOptions(c, options)); err != nil {
+	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), s.checkMaxBytes(request.MaxBytes), labelsErr, landingErr, s.checkTokenOptions(c, options)); err != nil {
 		return err
 	}
 	record, err := s.createRecord(c, request, options)

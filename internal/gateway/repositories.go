@@ -45,6 +45,13 @@ func (s *Server) updateRepository(c *call) error {
 		return err
 	}
 	settings := model.RepoSettings{TTLSeconds: input.TTLSeconds, DefaultBranch: input.DefaultBranch, ReadOnly: input.ReadOnly, DenyForcePush: input.DenyForcePush, MaxBytes: input.MaxBytes}
+	if input.Landing != nil {
+		mode, err := s.parseLandingMode(*input.Landing)
+		if err != nil {
+			return err
+		}
+		settings.Landing = &mode
+	}
 	if input.Labels != nil {
 		labels, err := s.convertLabels(input.Labels)
 		if err != nil {
@@ -53,7 +60,7 @@ func (s *Server) updateRepository(c *call) error {
 		settings.Labels = &labels
 	}
 	if settings == (model.RepoSettings{}) {
-		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only, deny_force_push, max_bytes or labels")
+		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only, deny_force_push, landing, max_bytes or labels")
 	}
 	record, err := s.backend.Update(c.trackReplay(), c.getTarget(), settings, c.getIdempotency())
 	if err != nil {
@@ -170,6 +177,7 @@ func (s *Server) describeRepository(c *call, record *model.Repository) api.Repos
 		ObjectFormat:   record.State.Format.String(),
 		ReadOnly:       record.ReadOnly,
 		DenyForcePush:  record.State.DenyForcePush,
+		Landing:        formatLandingMode(record.State.Landing),
 		Labels:         record.Labels.ConvertToMap(),
 		SizeBytes:      record.SizeBytes,
 		MaxBytes:       cmp.Or(record.MaxBytes, s.config.MaxRepositoryBytes),

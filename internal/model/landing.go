@@ -2,6 +2,17 @@ package model
 
 import "gitfleet/internal/git/object"
 
+// LandingMode is the repository setting that says how a Git client's landing is combined with a branch that has moved.
+type LandingMode uint8
+
+// The modes. Those other than LandingUnset need cluster version 5.
+const (
+	// LandingUnset acts as LandingMerge, except that a new fork replaces it by the mode of its parent.
+	LandingUnset LandingMode = iota
+	LandingMerge
+	LandingRebase
+)
+
 // Strategy is how a landing combines its commits with a branch.
 type Strategy uint8
 

@@ -2115,6 +2115,34 @@ func (z *Landing) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LandingMode) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LandingMode) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = LandingMode(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LandingMode) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -3741,8 +3769,8 @@ func (z *RepoID) Msgsize() (s int) {
 func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.TTLSeconds == nil {
 		zb0001Len--
@@ -3767,6 +3795,10 @@ func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.MaxBytes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Landing == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3828,6 +3860,15 @@ func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendNil(o)
 			} else {
 				o = msgp.AppendInt64(o, *z.MaxBytes)
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "LM"
+			o = append(o, 0xa2, 0x4c, 0x4d)
+			if z.Landing == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendUint8(o, uint8(*z.Landing))
 			}
 		}
 	}
@@ -3967,6 +4008,27 @@ func (z *RepoSettings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "LM":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Landing = nil
+			} else {
+				if z.Landing == nil {
+					z.Landing = new(LandingMode)
+				}
+				{
+					var zb0003 uint8
+					zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Landing")
+						return
+					}
+					*z.Landing = LandingMode(zb0003)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4020,6 +4082,12 @@ func (z *RepoSettings) Msgsize() (s int) {
 	} else {
 		s += msgp.Int64Size
 	}
+	s += 3
+	if z.Landing == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint8Size
+	}
 	return
 }
 
@@ -4027,8 +4095,8 @@ func (z *RepoSettings) Msgsize() (s int) {
 func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Seq == 0 {
 		zb0001Len--
@@ -4042,33 +4110,37 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Epochs == nil {
+	if z.Landing == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x40
 	}
-	if z.Collected.IsZero() {
+	if z.Epochs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.ForkPoint == nil {
+	if z.Collected.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.ForkBranches == nil {
+	if z.ForkPoint == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.FirstRewindSeq == 0 {
+	if z.ForkBranches == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Namespace == 0 {
+	if z.FirstRewindSeq == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.OwnerTerm == 0 {
+	if z.Namespace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.OwnerTerm == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4103,6 +4175,11 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x64)
 			o = msgp.AppendBool(o, z.DenyForcePush)
 		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "LM"
+			o = append(o, 0xa2, 0x4c, 0x4d)
+			o = msgp.AppendUint8(o, uint8(z.Landing))
+		}
 		// string "l"
 		o = append(o, 0xa1, 0x6c)
 		o, err = z.Lineage.MarshalMsg(o)
@@ -4110,7 +4187,7 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lineage")
 			return
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "E"
 			o = append(o, 0xa1, 0x45)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Epochs)))
@@ -4124,7 +4201,7 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Epochs[za0002].Seq)
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o, err = z.Collected.MarshalMsg(o)
@@ -4133,7 +4210,7 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "F"
 			o = append(o, 0xa1, 0x46)
 			if z.ForkPoint == nil {
@@ -4146,7 +4223,7 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "FB"
 			o = append(o, 0xa2, 0x46, 0x42)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForkBranches)))
@@ -4154,17 +4231,17 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.ForkBranches[za0003])
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "R"
 			o = append(o, 0xa1, 0x52)
 			o = msgp.AppendUint64(o, z.FirstRewindSeq)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "w"
 			o = append(o, 0xa1, 0x77)
 			o = msgp.AppendUint64(o, z.Namespace)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "ot"
 			o = append(o, 0xa2, 0x6f, 0x74)
 			o = msgp.AppendUint64(o, z.OwnerTerm)
@@ -4227,6 +4304,16 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DenyForcePush")
 				return
 			}
+		case "LM":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Landing")
+					return
+				}
+				z.Landing = LandingMode(zb0002)
+			}
 		case "l":
 			bts, err = z.Lineage.UnmarshalMsg(bts)
 			if err != nil {
@@ -4234,26 +4321,26 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "E":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Epochs")
 				return
 			}
-			if cap(z.Epochs) >= int(zb0002) {
-				z.Epochs = (z.Epochs)[:zb0002]
+			if cap(z.Epochs) >= int(zb0003) {
+				z.Epochs = (z.Epochs)[:zb0003]
 			} else {
-				z.Epochs = make(EpochStarts, zb0002)
+				z.Epochs = make(EpochStarts, zb0003)
 			}
 			for za0002 := range z.Epochs {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Epochs", za0002)
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
+				for zb0004 > 0 {
+					zb0004--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Epochs", za0002)
@@ -4262,13 +4349,13 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "e":
 						{
-							var zb0004 uint64
-							zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+							var zb0005 uint64
+							zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Epochs", za0002, "Epoch")
 								return
 							}
-							z.Epochs[za0002].Epoch = RecoveryEpoch(zb0004)
+							z.Epochs[za0002].Epoch = RecoveryEpoch(zb0005)
 						}
 					case "s":
 						z.Epochs[za0002].Seq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4309,16 +4396,16 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "FB":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForkBranches")
 				return
 			}
-			if cap(z.ForkBranches) >= int(zb0005) {
-				z.ForkBranches = (z.ForkBranches)[:zb0005]
+			if cap(z.ForkBranches) >= int(zb0006) {
+				z.ForkBranches = (z.ForkBranches)[:zb0006]
 			} else {
-				z.ForkBranches = make([]string, zb0005)
+				z.ForkBranches = make([]string, zb0006)
 			}
 			for za0003 := range z.ForkBranches {
 				z.ForkBranches[za0003], bts, err = msgp.ReadStringBytes(bts)
@@ -4359,7 +4446,7 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RepoState) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.BoolSize + 2 + z.Lineage.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Epochs) * (5 + msgp.Uint64Size + msgp.Uint64Size)) + 2 + z.Collected.Msgsize() + 2
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 2 + z.Lineage.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Epochs) * (5 + msgp.Uint64Size + msgp.Uint64Size)) + 2 + z.Collected.Msgsize() + 2
 	if z.ForkPoint == nil {
 		s += msgp.NilSize
 	} else {

@@ -26,12 +26,13 @@ type Idempotency struct {
 // RepoSettings lists the properties to change; nil leaves one as it is.
 type RepoSettings struct {
 	// TTLSeconds counts from now; 0 removes the expiry.
-	TTLSeconds    *int64  `msg:"t,omitempty"`
-	DefaultBranch *string `msg:"b,omitempty"`
-	ReadOnly      *bool   `msg:"r,omitempty"`
-	DenyForcePush *bool   `msg:"d,omitempty"`
-	Labels        *Labels `msg:"l,omitempty"`
-	MaxBytes      *int64  `msg:"m,omitempty"`
+	TTLSeconds    *int64       `msg:"t,omitempty"`
+	DefaultBranch *string      `msg:"b,omitempty"`
+	ReadOnly      *bool        `msg:"r,omitempty"`
+	DenyForcePush *bool        `msg:"d,omitempty"`
+	Labels        *Labels      `msg:"l,omitempty"`
+	MaxBytes      *int64       `msg:"m,omitempty"`
+	Landing       *LandingMode `msg:"LM,omitempty"`
 }
 
 // GetTTLSeconds returns 0 if TTLSeconds is nil.

@@ -68,6 +68,7 @@ type RepoState struct {
 	Format        object.Format `msg:"f"`
 	DefaultBranch string        `msg:"b"`
 	DenyForcePush bool          `msg:"d,omitempty"`
+	Landing       LandingMode   `msg:"LM,omitempty"`
 	Lineage       Lineage       `msg:"l"`
 	Epochs        EpochStarts   `msg:"E,omitempty"`
 	// Collected holds the versions that have objects which a garbage collection has removed. Its End is

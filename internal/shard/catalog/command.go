@@ -133,11 +133,12 @@ type AddPins struct {
 
 // Pin is what a fork inherits from its parent at Seq.
 type Pin struct {
-	Seq            uint64        `msg:"s"`
-	Lineage        model.Lineage `msg:"l"`
-	Format         object.Format `msg:"f"`
-	DefaultBranch  string        `msg:"b"`
-	InheritedBytes int64         `msg:"z"`
+	Seq            uint64            `msg:"s"`
+	Lineage        model.Lineage     `msg:"l"`
+	Format         object.Format     `msg:"f"`
+	DefaultBranch  string            `msg:"b"`
+	InheritedBytes int64             `msg:"z"`
+	Landing        model.LandingMode `msg:"LM,omitempty"`
 	// UpdateSeqs lists the later versions that the fork has pinned.
 	UpdateSeqs []uint64 `msg:"u,omitempty"`
 	// IsDirect is that of the PinClaim that made the pin. Such a pin has no other field but Seq.
@@ -179,11 +180,12 @@ type Update struct {
 
 // Commit appends Effect to a repository whose state is still the one it was prepared on.
 type Commit struct {
-	Repo                  model.RepoID `msg:"r"`
-	ExpectedSeq           uint64       `msg:"s"`
-	ExpectedDefaultBranch string       `msg:"b"`
-	ExpectedDenyForcePush bool         `msg:"d,omitempty"`
-	Effect                Effect       `msg:"e"`
+	Repo                  model.RepoID      `msg:"r"`
+	ExpectedSeq           uint64            `msg:"s"`
+	ExpectedDefaultBranch string            `msg:"b"`
+	ExpectedDenyForcePush bool              `msg:"d,omitempty"`
+	ExpectedLanding       model.LandingMode `msg:"LM,omitempty"`
+	Effect                Effect            `msg:"e"`
 	// ExpectedMaxBytes is set for pushes from cluster version 4.
 	ExpectedMaxBytes *int64 `msg:"m,omitempty"`
 	// Pushes has one element per Command.Attempts; a compaction has none.

@@ -2437,8 +2437,8 @@ func (z *Command) Msgsize() (s int) {
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.ExpectedDenyForcePush == false {
 		zb0001Len--
@@ -2446,23 +2446,23 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.ExpectedMaxBytes == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	if z.Pushes == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x80
 	}
 	if z.Event == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x100
 	}
 	if z.Stages == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	if z.CollectionResult == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2487,6 +2487,13 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x64)
 			o = msgp.AppendBool(o, z.ExpectedDenyForcePush)
 		}
+		// string "LM"
+		o = append(o, 0xa2, 0x4c, 0x4d)
+		o, err = z.ExpectedLanding.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpectedLanding")
+			return
+		}
 		// string "e"
 		o = append(o, 0xa1, 0x65)
 		o, err = z.Effect.MarshalMsg(o)
@@ -2494,7 +2501,7 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Effect")
 			return
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			if z.ExpectedMaxBytes == nil {
@@ -2503,7 +2510,7 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, *z.ExpectedMaxBytes)
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pushes)))
@@ -2515,12 +2522,12 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendBytes(o, z.Event)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stages)))
@@ -2528,7 +2535,7 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Stages[za0002])
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			if z.CollectionResult == nil {
@@ -2590,6 +2597,12 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.ExpectedDenyForcePush, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ExpectedDenyForcePush")
+				return
+			}
+		case "LM":
+			bts, err = z.ExpectedLanding.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpectedLanding")
 				return
 			}
 		case "e":
@@ -2725,7 +2738,7 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.ExpectedDefaultBranch) + 2 + msgp.BoolSize + 2 + z.Effect.Msgsize() + 2
+	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.ExpectedDefaultBranch) + 2 + msgp.BoolSize + 3 + z.ExpectedLanding.Msgsize() + 2 + z.Effect.Msgsize() + 2
 	if z.ExpectedMaxBytes == nil {
 		s += msgp.NilSize
 	} else {
@@ -3438,16 +3451,16 @@ func (z *LostLayer) Msgsize() (s int) {
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.UpdateSeqs == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	if z.IsDirect == false {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3477,7 +3490,14 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "z"
 		o = append(o, 0xa1, 0x7a)
 		o = msgp.AppendInt64(o, z.InheritedBytes)
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		// string "LM"
+		o = append(o, 0xa2, 0x4c, 0x4d)
+		o, err = z.Landing.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Landing")
+			return
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.UpdateSeqs)))
@@ -3485,7 +3505,7 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.UpdateSeqs[za0001])
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendBool(o, z.IsDirect)
@@ -3542,6 +3562,12 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "InheritedBytes")
 				return
 			}
+		case "LM":
+			bts, err = z.Landing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Landing")
+				return
+			}
 		case "u":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3581,7 +3607,7 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pin) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size + 2 + msgp.ArrayHeaderSize + (len(z.UpdateSeqs) * (msgp.Uint64Size)) + 2 + msgp.BoolSize
+	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size + 3 + z.Landing.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.UpdateSeqs) * (msgp.Uint64Size)) + 2 + msgp.BoolSize
 	return
 }
 

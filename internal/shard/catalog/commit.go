@@ -93,6 +93,7 @@ func (c *Catalog) isCommitCurrent(commit *Commit, repository *model.Repository) 
 	return state.Seq == commit.ExpectedSeq &&
 		state.DefaultBranch == commit.ExpectedDefaultBranch &&
 		state.DenyForcePush == commit.ExpectedDenyForcePush &&
+		state.Landing == commit.ExpectedLanding &&
 		(commit.ExpectedMaxBytes == nil || *commit.ExpectedMaxBytes == repository.MaxBytes) &&
 		(len(commit.Pushes) == 0 || CheckWritable(repository) == nil) &&
 		(!repository.IsLineageFrozen || !addsLayers(&state.Lineage, commit.Effect.Change.Lineage)) &&

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"gitfleet/internal/model"
@@ -44,7 +45,7 @@ func (c *Catalog) addPins(command *AddPins) Outcome {
 func newPin(parent *model.Repository) *Pin {
 	state := &parent.State
 	pin := &Pin{
-		Seq: state.Seq, Lineage: state.Lineage, Format: state.Format, DefaultBranch: state.DefaultBranch,
+		Seq: state.Seq, Lineage: state.Lineage, Format: state.Format, DefaultBranch: state.DefaultBranch, Landing: state.Landing,
 		InheritedBytes: parent.InheritedBytes + parent.SizeBytes,
 	}
 	if state.Seq > 0 {
@@ -112,6 +113,7 @@ func (c *Catalog) finishFork(command *Command) Outcome {
 	fork.State.Lineage = finish.Pin.Lineage
 	fork.State.Format = finish.Pin.Format
 	fork.State.DefaultBranch = finish.Pin.DefaultBranch
+	fork.State.Landing = cmp.Or(fork.State.Landing, finish.Pin.Landing)
 	if finish.Effect != nil {
 		c.appendEffect(&fork, finish.Effect)
 	}

@@ -83,6 +83,7 @@ func (c *Catalog) updateRepository(command *Command) Outcome {
 	}
 	assignIfSet(&repository.State.DefaultBranch, settings.DefaultBranch)
 	assignIfSet(&repository.State.DenyForcePush, settings.DenyForcePush)
+	assignIfSet(&repository.State.Landing, settings.Landing)
 	assignIfSet(&repository.ReadOnly, settings.ReadOnly)
 	assignIfSet(&repository.MaxBytes, settings.MaxBytes)
 	if command.Version >= model.ClusterVersion4 {

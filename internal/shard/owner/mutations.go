@@ -32,7 +32,7 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	repository := &model.Repository{
 		State: model.RepoState{
 			ID: model.NewRepoID(l.shard.id), Format: request.Format,
-			DefaultBranch: request.DefaultBranch, DenyForcePush: request.DenyForcePush,
+			DefaultBranch: request.DefaultBranch, DenyForcePush: request.DenyForcePush, Landing: request.Landing,
 		},
 		Name: request.Target.Name, ReadOnly: request.ReadOnly, Labels: request.Labels, ReadRepos: request.ReadRepos, MaxBytes: request.MaxBytes,
 		CreatedAt: now, ExpiresAt: catalog.ComputeExpiry(now, request.TTLSeconds),

@@ -191,7 +191,7 @@ func (l leader) addPushConditions(command *catalog.Command, repository *model.Re
 func (l leader) newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *actorapi.PrepareResponse) (*catalog.Command, error) {
 	commit := &catalog.Commit{
 		Repo: state.ID, ExpectedSeq: state.Seq,
-		ExpectedDefaultBranch: state.DefaultBranch, ExpectedDenyForcePush: state.DenyForcePush,
+		ExpectedDefaultBranch: state.DefaultBranch, ExpectedDenyForcePush: state.DenyForcePush, ExpectedLanding: state.Landing,
 		Effect: catalog.Effect{Change: prepared.Change, Data: prepared.Effect}, Event: prepared.Event,
 	}
 	for _, index := range prepared.RowMutations {

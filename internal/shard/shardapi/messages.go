@@ -51,11 +51,12 @@ type CreateRequest struct {
 	Parent        *Target
 	Ref           string
 	Commit        string
-	KeepsTags     bool           `msg:",omitempty"`
-	Labels        model.Labels   `msg:",omitempty"`
-	ReadRepos     []model.RepoID `msg:",omitempty"`
-	TokenKeyID    uint32         `msg:",omitempty"`
-	MaxBytes      int64          `msg:",omitempty"`
+	KeepsTags     bool              `msg:",omitempty"`
+	Labels        model.Labels      `msg:",omitempty"`
+	ReadRepos     []model.RepoID    `msg:",omitempty"`
+	TokenKeyID    uint32            `msg:",omitempty"`
+	MaxBytes      int64             `msg:",omitempty"`
+	Landing       model.LandingMode `msg:",omitempty"`
 	// Limits is set for a fork that a repository token makes.
 	Limits *ForkLimits `msg:",omitempty"`
 }

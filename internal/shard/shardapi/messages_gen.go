@@ -1052,8 +1052,8 @@ func (z *CreateCall) Msgsize() (s int) {
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.KeepsTags == false {
 		zb0001Len--
@@ -1073,7 +1073,7 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Limits == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1168,7 +1168,14 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
 			o = msgp.AppendInt64(o, z.MaxBytes)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		// string "Landing"
+		o = append(o, 0xa7, 0x4c, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+		o, err = z.Landing.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Landing")
+			return
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Limits"
 			o = append(o, 0xa6, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x73)
 			if z.Limits == nil {
@@ -1333,6 +1340,12 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxBytes")
 				return
 			}
+		case "Landing":
+			bts, err = z.Landing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Landing")
+				return
+			}
 		case "Limits":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1415,7 +1428,7 @@ func (z *CreateRequest) Msgsize() (s int) {
 	for za0001 := range z.ReadRepos {
 		s += z.ReadRepos[za0001].Msgsize()
 	}
-	s += 11 + msgp.Uint32Size + 9 + msgp.Int64Size + 7
+	s += 11 + msgp.Uint32Size + 9 + msgp.Int64Size + 8 + z.Landing.Msgsize() + 7
 	if z.Limits == nil {
 		s += msgp.NilSize
 	} else {
