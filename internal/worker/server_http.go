@@ -48,7 +48,7 @@ type trackingWriter struct {
 }
 
 func (w *trackingWriter) Write(data []byte) (int, error) {
-	w.host.VerifyIndexReads()
+	w.host.VerifyReads()
 	w.hasOutput = true
 	return w.ResponseWriter.Write(data)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -81,4 +82,23 @@ func TestOpen_ignoresTheOldFramesOfARecycledSegment(t *testing.T) {
 	_, err := log.startSegment(location.GetEnd()) // The process ends before the segment's first batch.
 	require.NoError(t, err)
 	log.requireReplay(t, kept, 0)
+}
+
+// After a failed sync, a batch may be only in clean pages of the page cache, which the kernel evicts at any time.
+func TestOpen_writesTheLastBatchAgain(t *testing.T) {
+	source := openLog(t, t.TempDir())
+	defer source.Close()
+	source.writeBatch(t, "a")
+	evicted := source.writeBatch(t, "b", "c")
+	log, err := Open(Config{Directory: source.directory, OnRecord: func(location Location, _ []byte) error {
+		if slices.Contains(evicted, location) {
+			source.damageRecord(t, location)
+		}
+		return nil
+	}})
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	reopened := openLog(t, source.directory)
+	defer reopened.Close()
+	require.Equal(t, [][]byte{[]byte("a"), []byte("b"), []byte("c")}, reopened.replayed)
 }

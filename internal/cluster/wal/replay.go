@@ -92,7 +92,8 @@ func (l *Log) replaySegment(config Config, path string, limit uint64, content *b
 		return err
 	}
 	frames := content.Bytes()[segmentHeaderSize:]
-	if err := s.replayFrames(config, frames[:min(uint64(len(frames)), limit-s.start)]); err != nil {
+	lastBatchPosition, err := s.replayFrames(config, frames[:min(uint64(len(frames)), limit-s.start)])
+	if err != nil {
 		return err
 	}
 	if l.syncedOffset = s.end; s.end == s.start {
@@ -100,25 +101,30 @@ func (l *Log) replaySegment(config Config, path string, limit uint64, content *b
 		l.segments = l.segments[:len(l.segments)-1]
 		return errors.Join(file.Close(), os.Remove(path))
 	}
-	return file.Sync()
+	// The sync of the last batch may have failed. Its pages are then clean, but only in the page cache, and
+	// another sync would succeed without writing them. Every earlier batch was durable before the next was written.
+	return s.writeDurably(frames[lastBatchPosition:s.end-s.start], int64(segmentHeaderSize+lastBatchPosition))
 }
 
-func (s *segment) replayFrames(config Config, frames []byte) error {
+func (s *segment) replayFrames(config Config, frames []byte) (lastBatchPosition int, err error) {
 	for position := 0; position < len(frames); {
-		record, _ := s.decodeFrame(frames[position:])
+		record, isBatchStart := s.decodeFrame(frames[position:])
 		if record == nil {
 			if position = s.findBatchStart(frames, position); position < len(frames) {
 				config.OnCorruption(s.end)
 			}
 			continue
 		}
+		if isBatchStart {
+			lastBatchPosition = position
+		}
 		location := Location{Offset: s.start + uint64(position), Size: uint32(frameHeaderSize + len(record))}
 		if err := config.OnRecord(location, record); err != nil {
-			return fmt.Errorf("record at offset %d: %w", location.Offset, err)
+			return 0, fmt.Errorf("record at offset %d: %w", location.Offset, err)
 		}
 		position, s.end = position+int(location.Size), location.GetEnd()
 	}
-	return nil
+	return lastBatchPosition, nil
 }
 
 // findBatchStart returns the position of the first intact batch after position, or len(frames).

@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/tempfile"
 )
 
 const (
@@ -50,14 +51,19 @@ type Buffer struct {
 	pool *bufferPool
 	key  scheduler.Key
 
-	mutex sync.Mutex
-	// blocks has a nil element for each block that is in file, at the same offset.
-	blocks  []*[blockBytes]byte
+	mutex   sync.Mutex
+	blocks  []bufferBlock
 	size    int64
-	file    *os.File
+	file    *tempfile.File
 	permits []scheduler.Permit
 	// spareFileBlocks are covered by permits and not used yet.
 	spareFileBlocks int
+}
+
+// bufferBlock is in memory, or else at fileOffset of the file of its Buffer.
+type bufferBlock struct {
+	memory     *[blockBytes]byte
+	fileOffset int64
 }
 
 // NewBuffer returns an empty buffer. The caller closes it.
@@ -80,9 +86,9 @@ func (b *Buffer) Write(data []byte) (written int, err error) {
 			return written, errBufferFull
 		}
 		part := data[written:min(len(data), written+blockBytes-offset)]
-		if block := b.blocks[index]; block != nil {
+		if block := b.blocks[index].memory; block != nil {
 			copy(block[offset:], part)
-		} else if _, err := b.file.WriteAt(part, b.size); err != nil {
+		} else if err := b.file.Append(part); err != nil {
 			return written, errors.Join(errBufferFull, err)
 		}
 		written, b.size = written+len(part), b.size+int64(len(part))
@@ -109,7 +115,7 @@ func (b *Buffer) addMemoryBlock() bool {
 	if !b.addPermit(b.pool.memory, 1) {
 		return false
 	}
-	b.blocks = append(b.blocks, memoryBlocks.Get().(*[blockBytes]byte))
+	b.blocks = append(b.blocks, bufferBlock{memory: memoryBlocks.Get().(*[blockBytes]byte)})
 	return true
 }
 
@@ -122,26 +128,24 @@ func (b *Buffer) addFileBlock() bool {
 		b.spareFileBlocks = step
 	}
 	b.spareFileBlocks--
-	b.blocks = append(b.blocks, nil)
+	b.blocks = append(b.blocks, bufferBlock{fileOffset: b.file.Size()})
 	return true
 }
 
 func (b *Buffer) openFile() bool {
 	if b.file == nil {
-		_ = os.MkdirAll(b.pool.directory, 0o700) // CreateTemp fails too if this does.
-		if b.file, _ = os.CreateTemp(b.pool.directory, "buffer-"); b.file != nil {
-			_ = os.Remove(b.file.Name()) // The directory is emptied at the next start.
-		}
+		_ = os.MkdirAll(b.pool.directory, 0o700)                 // Create fails too if this does.
+		b.file, _ = tempfile.Create(b.pool.directory, "buffer-") // Without a file, the Buffer uses memory or is full.
 	}
 	return b.file != nil
 }
 
-func hasFreeSpace(file *os.File) bool {
+func hasFreeSpace(file *tempfile.File) bool {
 	var usage unix.Statfs_t
-	return unix.Fstatfs(int(file.Fd()), &usage) == nil && int64(usage.Bavail)*usage.Bsize >= minFreeDiskBytes
+	return unix.Fstatfs(file.GetDescriptor(), &usage) == nil && int64(usage.Bavail)*usage.Bsize >= minFreeDiskBytes
 }
 
-// ReadAt implements io.ReaderAt.
+// ReadAt implements io.ReaderAt. It fails with tempfile.ErrDamaged instead of returning other bytes.
 func (b *Buffer) ReadAt(output []byte, offset int64) (count int, _ error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -150,10 +154,10 @@ func (b *Buffer) ReadAt(output []byte, offset int64) (count int, _ error) {
 			return count, io.EOF
 		}
 		part := output[count:][:min(int64(len(output)-count), blockBytes-offset%blockBytes, b.size-offset)]
-		if block := b.blocks[offset/blockBytes]; block != nil {
-			copy(part, block[offset%blockBytes:])
-		} else if _, err := b.file.ReadAt(part, offset); err != nil {
-			return count, status.Errorf(status.Unavailable, "read a temporary file at offset %d: %v", offset, err)
+		if block := b.blocks[offset/blockBytes]; block.memory != nil {
+			copy(part, block.memory[offset%blockBytes:])
+		} else if _, err := b.file.ReadAt(part, block.fileOffset+offset%blockBytes); err != nil {
+			return count, err
 		}
 		count, offset = count+len(part), offset+int64(len(part))
 	}
@@ -168,8 +172,8 @@ func (b *Buffer) Close() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, block := range b.blocks {
-		if block != nil {
-			memoryBlocks.Put(block)
+		if block.memory != nil {
+			memoryBlocks.Put(block.memory)
 		}
 	}
 	for index := range b.permits {

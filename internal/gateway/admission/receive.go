@@ -2,9 +2,11 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/tempfile"
 )
 
 const initialBufferBytes = 4 << 10
@@ -75,9 +77,9 @@ func (t *Reservation) AdmitBody(ctx context.Context, byteCount int64) error {
 	return t.controller.limiter.AdmitBody(ctx, t.key, byteCount)
 }
 
-// NewReadError describes a failure to copy a request body to a Buffer.
+// NewReadError describes a failure to copy a request body to a Buffer, which is the client's unless the Buffer caused it.
 func NewReadError(offset int64, err error) error {
-	if status.GetCode(err) == status.Overloaded {
+	if status.GetCode(err) == status.Overloaded || errors.Is(err, tempfile.ErrDamaged) {
 		return err
 	}
 	return status.Errorf(status.Invalid, "read request body after %d bytes: %v", offset, err)

@@ -129,7 +129,7 @@ func (c *depthChecker) checkDepth(ctx context.Context) error {
 
 // propagateHeights completes the bounds from the leaves upwards.
 func (c *depthChecker) propagateHeights() error {
-	edges, err := c.edges.Map()
+	edges, err := c.edges.MapWritable()
 	if err != nil {
 		return err
 	}

@@ -67,18 +67,7 @@ func (s *Store) Open(location Location) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	return bufferReader{bytes.NewReader(content), buffer}, nil
-}
-
-type bufferReader struct {
-	*bytes.Reader
-	buffer *spill.Buffer
-}
-
-func (r bufferReader) Close() error {
-	r.Reset(nil)
-	r.buffer.Release()
-	return nil
+	return spill.NewReader(content, buffer), nil
 }
 
 func (s *Store) getCached(location Location) ([]byte, bool) {

@@ -85,8 +85,8 @@ func (b *IndexBuilder) Finish(endOffset int64, older History) (*Index, error) {
 func (b *IndexBuilder) mapEntries(endOffset int64) error {
 	var idsErr, entriesErr error
 	b.index.endOffset = endOffset
-	b.index.ids, idsErr = b.ids.Map()
-	b.index.entries, entriesErr = b.entries.Map()
+	b.index.ids, idsErr = b.ids.MapWritable()
+	b.index.entries, entriesErr = b.entries.MapWritable()
 	return cmp.Or(idsErr, entriesErr)
 }
 

@@ -50,7 +50,7 @@ func (b *IndexBuilder) buildGraph(older History) error {
 		links = b.encodeCommit(commits, commit, links)
 	}
 	linksBuffer.Release()
-	if b.index.commits, err = commits.Map(); err != nil {
+	if b.index.commits, err = commits.MapWritable(); err != nil {
 		return err
 	}
 	if b.index.externals, err = b.externals.Map(); err != nil {

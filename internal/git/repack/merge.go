@@ -3,6 +3,7 @@ package repack
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -285,12 +286,7 @@ func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 	if source.Kind.IsDelta() == entry.Kind.IsDelta() {
 		return m.input.CopyRange(m.output.writeBytes, m.store.ListPacks()[location.Pack].Data, source.Offset+int64(source.HeaderLength), source.Offset+source.Length)
 	}
-	content, err := m.store.Open(location)
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	if err := pack.Deflate(m.output, content); err != nil {
+	if err := m.writeRebuiltObject(location, source); err != nil {
 		return err
 	}
 	length := m.output.offset - entry.Offset
@@ -300,6 +296,24 @@ func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 	m.addGrowth(location, length-source.Length)
 	if m.growthBytes > m.limits.MaxGrowthBytes {
 		return status.Errorf(status.LimitExceeded, "quota exceeded: without the bases of their deltas, the remaining objects need over %d bytes more; raise max_bytes", m.limits.MaxGrowthBytes)
+	}
+	return nil
+}
+
+// writeRebuiltObject writes the whole object that the delta at location represents. It is the only content that a
+// merge computes instead of copying it. The result replaces the delta on every replica, so it must have the same id.
+func (m *merger) writeRebuiltObject(location odb.Location, source pack.Entry) error {
+	content, err := m.store.Open(location)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	hasher := m.store.GetFormat().NewHasher(source.Type, source.Size)
+	if err := pack.Deflate(m.output, io.TeeReader(content, hasher)); err != nil {
+		return err
+	}
+	if id, err := hasher.Finish(); id != m.store.GetID(location) {
+		return errors.Join(status.Errorf(status.Inconsistent, "the rebuilt content has the id %s", id), err)
 	}
 	return nil
 }

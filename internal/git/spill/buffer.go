@@ -1,6 +1,7 @@
 package spill
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"os"
@@ -8,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/tempfile"
 )
 
 // Heap blocks are pooled in power-of-two size classes.
@@ -41,10 +44,12 @@ type Buffer struct {
 	// data is the used part of block: the content that follows the file's, if any.
 	data        []byte
 	memoryBytes int64
-	file        *os.File
+	file        *tempfile.File
 	fileBytes   int64
 	mapping     []byte
-	err         error
+	// needsVerification is set once the file may have been read through a read-only mapping.
+	needsVerification bool
+	err               error
 }
 
 // NewBuffer returns an empty buffer for expectedSize bytes; 0 means an unknown size.
@@ -107,11 +112,10 @@ func (b *Buffer) flush() error {
 		return err
 	}
 	b.fileBytes += size
-	_, err := b.file.Write(b.data)
+	err := b.file.Append(b.data)
 	b.data = b.data[:0]
-	if b.fileBytes%writebackBytes < size && max(b.expectedSize, b.space.diskBytes.Load()) > maxDirtyBytes {
-		// A write error resurfaces when the page is next used.
-		_ = unix.SyncFileRange(int(b.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	if err == nil && b.fileBytes%writebackBytes < size && max(b.expectedSize, b.space.diskBytes.Load()) > maxDirtyBytes {
+		err = recordDamage(syncFrom(b.file, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE))
 	}
 	return err
 }
@@ -143,8 +147,15 @@ func (b *Buffer) Write(data []byte) (int, error) {
 // Len returns the size of the content.
 func (b *Buffer) Len() int64 { return b.fileBytes + int64(len(b.data)) }
 
-// Map ends appending and returns the content, which may be modified until Release.
-func (b *Buffer) Map() ([]byte, error) {
+// Map ends appending and returns the content, which is read-only and valid until Release.
+// A result that depends on it needs Release, and then VerifyReads.
+func (b *Buffer) Map() ([]byte, error) { return b.mapContent(false) }
+
+// MapWritable is Map for content that is modified in place. From then on the checksums no longer apply, so
+// VerifyReads detects only a loss that the kernel reports. A buffer uses only one of the two methods.
+func (b *Buffer) MapWritable() ([]byte, error) { return b.mapContent(true) }
+
+func (b *Buffer) mapContent(isWritable bool) ([]byte, error) {
 	if b.err != nil {
 		return nil, b.err
 	}
@@ -152,12 +163,26 @@ func (b *Buffer) Map() ([]byte, error) {
 		return b.data, nil
 	}
 	if b.mapping == nil {
-		if b.err = b.flush(); b.err == nil {
-			b.mapping, b.err = unix.Mmap(int(b.file.Fd()), 0, int(b.fileBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-		}
+		b.err = b.mapFile(isWritable)
 		b.putBlock()
 	}
 	return b.mapping, b.err
+}
+
+func (b *Buffer) mapFile(isWritable bool) (err error) {
+	if err := cmp.Or(b.flush(), injectPageLoss(b.file)); err != nil {
+		return err
+	}
+	protection := unix.PROT_READ
+	if isWritable {
+		protection |= unix.PROT_WRITE
+		if err := recordDamage(b.file.Verify()); err != nil {
+			return err
+		}
+	}
+	b.needsVerification = !isWritable
+	b.mapping, err = unix.Mmap(b.file.GetDescriptor(), 0, int(b.fileBytes), protection, unix.MAP_SHARED)
+	return os.NewSyscallError("mmap", err)
 }
 
 // SetRandomAccess turns read-ahead off or on for a mapped buffer. With read-ahead, a miss
@@ -172,7 +197,8 @@ func (b *Buffer) SetRandomAccess(isRandom bool) {
 	}
 }
 
-// Release frees the buffer. It may be called repeatedly and on a nil buffer.
+// Release frees the buffer, and reports to VerifyReads whether its file has lost anything. It may be called
+// repeatedly and on a nil buffer.
 func (b *Buffer) Release() {
 	if b == nil {
 		return
@@ -180,6 +206,9 @@ func (b *Buffer) Release() {
 	b.releaseMemory()
 	if b.mapping != nil {
 		_ = unix.Munmap(b.mapping) // Fails only for a slice that Mmap did not return.
+	}
+	if b.needsVerification {
+		_ = recordDamage(b.file.Verify())
 	}
 	if b.file != nil {
 		b.space.closeFile(b.file)
@@ -198,7 +227,7 @@ func NewArray[T uint8 | uint16 | uint32 | uint64](space *Space, count int) ([]T,
 	if b.err == nil {
 		b.err = b.fillWithZeros(size)
 	}
-	data, err := b.Map()
+	data, err := b.MapWritable()
 	if err != nil {
 		b.Release()
 		return nil, nil, err
@@ -217,8 +246,8 @@ func (b *Buffer) fillWithZeros(size int64) error {
 	}
 	b.fileBytes = size
 	// Without allocated blocks, a full disk would raise SIGBUS at a later store.
-	if err := unix.Fallocate(int(b.file.Fd()), 0, 0, size); err != nil {
-		return fmt.Errorf("allocate %d bytes in %s: %w", size, b.file.Name(), err)
+	if err := unix.Fallocate(b.file.GetDescriptor(), 0, 0, size); err != nil {
+		return fmt.Errorf("allocate %d bytes in a temporary file: %w", size, err)
 	}
 	return nil
 }

@@ -3,12 +3,12 @@
 //
 // A spilled buffer is read through a shared file mapping, so algorithms work on plain
 // slices of any size while the kernel keeps only their working set in memory.
+// A disk fault can change such a slice, so VerifyReads must precede every result.
 package spill
 
 import (
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/tempfile"
 )
 
 // ErrExhausted reports that a buffer fits neither the memory nor the disk budget.
@@ -44,7 +45,7 @@ type Space struct {
 	diskBytes   atomic.Int64
 
 	mutex sync.Mutex
-	files map[*os.File]struct{}
+	files map[*tempfile.File]struct{}
 	// timer is not nil while a call of startWriteback is pending.
 	timer *time.Timer
 }
@@ -89,29 +90,28 @@ func (s *Space) releaseMemory(size int64) {
 	s.Account.Uncharge(size)
 }
 
-func (s *Space) createFile() (*os.File, error) {
-	file, err := os.CreateTemp(s.Directory, "spill-")
+func (s *Space) createFile() (*tempfile.File, error) {
+	file, err := tempfile.Create(s.Directory, "spill-")
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
+	registerFile(file)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.timer == nil {
-		s.files = map[*os.File]struct{}{}
+		s.files = map[*tempfile.File]struct{}{}
 		s.timer = time.AfterFunc(writebackInterval, s.startWriteback)
 	}
 	s.files[file] = struct{}{}
 	return file, nil
 }
 
-func (s *Space) closeFile(file *os.File) {
+func (s *Space) closeFile(file *tempfile.File) {
 	s.mutex.Lock()
 	delete(s.files, file)
 	s.mutex.Unlock()
-	_ = file.Close() // The content is no longer needed.
+	unregisterFile(file)
+	file.Close()
 }
 
 func (s *Space) startWriteback() {
@@ -127,9 +127,8 @@ func (s *Space) startWriteback() {
 	s.timer.Reset(writebackInterval)
 }
 
-func (s *Space) limitDirtyPages(file *os.File) {
+func (s *Space) limitDirtyPages(file *tempfile.File) {
 	if s.diskBytes.Load() > maxDirtyBytes {
-		// A write error resurfaces when the page is next used.
-		_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+		_ = recordDamage(syncFrom(file, 0, unix.SYNC_FILE_RANGE_WRITE))
 	}
 }

@@ -2,7 +2,8 @@ package chunkfile
 
 import (
 	"io"
-	"os"
+
+	"gitfleet/internal/support/tempfile"
 )
 
 // maxBufferedTableBytes covers 64 MiB of content.
@@ -12,7 +13,7 @@ const maxBufferedTableBytes = 64 << 10
 type tableBuffer struct {
 	directory string
 	// overflow is an unlinked file with the entries before buffered, or nil.
-	overflow *os.File
+	overflow *tempfile.File
 	buffered []byte
 }
 
@@ -21,12 +22,11 @@ func (t *tableBuffer) addEntries(entries []byte) (err error) {
 		return nil
 	}
 	if t.overflow == nil {
-		if t.overflow, err = createTemporary(t.directory); err != nil {
+		if t.overflow, err = tempfile.Create(t.directory, "table-"); err != nil {
 			return err
 		}
-		os.Remove(t.overflow.Name())
 	}
-	_, err = t.overflow.Write(t.buffered)
+	err = t.overflow.Append(t.buffered)
 	t.buffered = t.buffered[:0]
 	return err
 }
@@ -36,10 +36,7 @@ func (t *tableBuffer) addEntries(entries []byte) (err error) {
 func (t *tableBuffer) moveTo(output io.Writer) error {
 	if t.overflow != nil {
 		defer t.overflow.Close()
-		if _, err := t.overflow.Seek(0, io.SeekStart); err != nil {
-			return err
-		}
-		if _, err := io.Copy(output, t.overflow); err != nil {
+		if _, err := io.Copy(output, io.NewSectionReader(t.overflow, 0, t.overflow.Size())); err != nil {
 			return err
 		}
 	}

@@ -41,6 +41,9 @@ const RequestAudit Name = "request-audit"
 // LowDiskSpace makes a node see 300 MiB of free space.
 const LowDiskSpace Name = "low-disk-space"
 
+// LostSpillPage makes each temporary file of a worker lose a page before it is read.
+const LostSpillPage Name = "lost-spill-page"
+
 // DiskProbe holds a node's probe of its disk.
 const DiskProbe Name = "disk-probe"
 

@@ -52,7 +52,7 @@ func getRequester(ctx context.Context) *scheduler.Key {
 // is immutable, so the other repositories of the worker are unaffected.
 func (h *Host) RunCall(ctx context.Context, run func(context.Context) error) (err error) {
 	h.waitForOutput()
-	defer h.VerifyIndexReads()
+	defer h.VerifyReads()
 	c := &call{Account: h.quota.OpenAccount(ctx)}
 	defer func() {
 		h.resident.unpinEntries(c)

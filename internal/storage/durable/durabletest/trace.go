@@ -72,6 +72,13 @@ func FailLookups(t testing.TB, paths ...string) (restore func()) {
 	return func() { stop() }
 }
 
+// FailWritebacks makes each sync_file_range report a failed writeback until restore is called.
+func FailWritebacks(t testing.TB) (restore func()) {
+	t.Helper()
+	stop := startTrace(t, "--trace=sync_file_range", "--inject=sync_file_range:error=EIO")
+	return func() { stop() }
+}
+
 // BlockWrites delays each write and sync of path until restore is called, for at most a minute.
 func BlockWrites(t testing.TB, path string) (restore func()) {
 	t.Helper()
