@@ -259,6 +259,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [One long branch name broke every pull](bugs/long-ref-component.md)
 - [A node could exit without its fatal message](bugs/lost-fatal-message.md)
 - [A restore test sometimes destroyed every copy of its fork](bugs/lost-shard-test-precondition.md)
+- [A failed writeback of a temporary file corrupted all replicas](bugs/lost-temporary-pages.md)
 - [One low disk ended the restore windows of its shards](bugs/low-disk-restore-windows.md)
 - [A replica with a low disk repeated its snapshot without end](bugs/low-disk-snapshot-loop.md)
 - [The map of a lost recovery replaced the running one](bugs/map-of-lost-recovery.md)
