@@ -6,7 +6,6 @@ type ClusterVersion uint8
 
 const (
 	// ClusterVersion1 is the version of release 0b2bdf3, which omits it from every message.
-	// Its data is read, but no node runs at it.
 	ClusterVersion1 ClusterVersion = 1
 	// ClusterVersion2 is the version of release 679e562.
 	ClusterVersion2 ClusterVersion = 2
@@ -16,6 +15,9 @@ const (
 	ClusterVersion4 ClusterVersion = 4
 	// ClusterVersion5 is described in docs/formats.md.
 	ClusterVersion5 ClusterVersion = 5
+	// MinClusterVersion is the lowest version at which this release runs: the highest one of the
+	// previous release. Data and log entries of the earlier versions are only read.
+	MinClusterVersion = ClusterVersion4
 	// SupportedClusterVersion is the highest version that this release reads.
 	SupportedClusterVersion = ClusterVersion5
 )

@@ -81,7 +81,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		n.auditLog.Flush()
 	}()
 	for _, start := range []func() error{
-		n.applyConfig, n.openDataDirectory, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
+		n.applyConfig, func() error { return n.openDataDirectory(ctx) }, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
 		n.openStorage, n.startWorkers, n.openShards, n.startReplication,
 		n.startGateway, n.startHealthMonitor, n.startMonitor,
 	} {
@@ -127,16 +127,20 @@ func (n *node) applyConfig() (err error) {
 	return err
 }
 
-func (n *node) openDataDirectory() error {
+func (n *node) openDataDirectory(ctx context.Context) error {
 	lock, err := LockDirectory(n.config.DataDirectory)
 	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, lock.Close)
-	if n.versionGate, err = versiongate.Open(n.config.DataDirectory, n.config.Name); err == nil {
-		n.auditLog = auditlog.Open(filepath.Join(n.config.DataDirectory, "audit"), n.config.LogOutput)
+	if n.versionGate, err = versiongate.Open(n.config.DataDirectory, n.config.Name); err != nil {
+		return err
 	}
-	return err
+	if err := n.runMigrations(ctx); err != nil {
+		return err
+	}
+	n.auditLog = auditlog.Open(filepath.Join(n.config.DataDirectory, "audit"), n.config.LogOutput)
+	return nil
 }
 
 func (n *node) openNetwork() (err error) {
@@ -232,7 +236,7 @@ func (n *node) startReplication() (err error) {
 	n.host, err = multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(n.config.DataDirectory, "log"), Network: n.network, CheckpointBytes: n.config.CheckpointBytes,
 		OpenStateMachine: openStateMachine, GetReplicas: n.directory.GetReplicas, OnLiveness: receiver.RecordLiveness,
-		GetClusterVersion: n.directory.GetClusterVersion, IsLeadershipDisabled: n.directory.MayRunBesideFirstRelease,
+		GetClusterVersion: n.directory.GetClusterVersion,
 	})
 	if err != nil {
 		return err

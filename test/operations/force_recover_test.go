@@ -32,13 +32,9 @@ type dataLoss struct {
 	commitCount                  uint64
 }
 
-func startDataLoss(t *testing.T) *dataLoss { return startDataLossWith(t, testcluster.GetExecutable(t)) }
-
-func startDataLossWith(t *testing.T, executable string) *dataLoss {
+func startDataLoss(t *testing.T) *dataLoss {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{
-		NodeCount: 4, ShardCount: lossShardCount, ConfigureNode: func(node *testcluster.Node) { node.Command[0] = executable },
-	})
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, ShardCount: lossShardCount})
 	c.WaitUntilBalanced()
 	d := &dataLoss{Cluster: c, t: t, rolledBackShard: 1, tree: testcluster.NewWorkTree(t)}
 	d.tree.RunGit("config", "core.compression", "0") // Packs of equal size share a cache key with an equal id.
@@ -238,40 +234,6 @@ func TestForceRecover_restoresDroppedPins(t *testing.T) {
 	for name, tip := range forks {
 		d.verifyClone(name, tip)
 	}
-}
-
-func TestForceRecover_restoresPinsAndRevocationsWhenClusterVersionRises(t *testing.T) {
-	d := startDataLossWith(t, testcluster.GetReleasedExecutable(t, testcluster.LatestRelease))
-	for _, node := range []*testcluster.Node{d.gateway, d.survivor} {
-		node.Command[0] = testcluster.GetExecutable(t)
-	}
-	d.gateway.Restart()
-	d.WaitUntilHealthy()
-	parent, fork := d.createRepository("parent", d.rolledBackShard), ""
-	tip := d.pushCommit(parent, largeFileBytes)
-	var revoked api.Token
-	d.gateway.Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "data", Access: api.AccessRead}, &revoked)
-	testcluster.WaitUntil(t, func() error {
-		if len(d.survivor.ListFiles("blobs")) == 0 {
-			return errors.New("the survivor has not copied the pack")
-		}
-		return nil
-	})
-	d.dropWrites(func() {
-		fork = d.forkRepository(parent, "fork", d.intactShard)
-		d.gateway.Call(http.MethodDelete, "/v1/tokens/"+revoked.ID, nil, nil)
-	})
-	d.recoverAllShards()
-	require.EqualValues(t, model.ClusterVersion2, d.gateway.GetStatus().ClusterVersion)
-	for _, node := range d.lost {
-		testcluster.WaitUntil(t, func() error { return d.gateway.TryCall(http.MethodDelete, getNodePath(node), nil, nil) })
-	}
-	d.WaitForStatus(func(status *api.Cluster) bool { return status.ClusterVersion > int(model.ClusterVersion2) })
-
-	d.waitForLogLine(fmt.Sprintf(`restored pins.* shard=%d\b`, d.rolledBackShard))
-	require.Equal(t, http.StatusUnauthorized, d.gateway.WithToken(revoked.Token).Send(http.MethodGet, "/v1/repos/"+parent, nil).StatusCode)
-	d.gateway.DeleteRepository(parent)
-	d.verifyClone(fork, tip)
 }
 
 func TestForceRecover_failsForkOfDroppedVersion(t *testing.T) {

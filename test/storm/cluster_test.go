@@ -204,6 +204,9 @@ func (n *localNode) open(secret []byte) error {
 		return err
 	}
 	gate, err := versiongate.Open(n.dataDirectory, n.name)
+	if err == nil {
+		err = gate.RaiseClusterVersion(model.MinClusterVersion)
+	}
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ func TestGetExecutable_buildsThisCheckout(t *testing.T) {
 
 func TestGetReleasedExecutable_buildsEachRelease(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{FirstRelease, LatestRelease, Version3Release} {
+	for _, release := range []string{Version1Release, Version2Release, Version3Release, Version4Release} {
 		requireVersionOutput(t, GetReleasedExecutable(t, release))
 	}
 }

@@ -11,14 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The releases, named by their commits.
+// The releases, named by their commits and by the highest cluster version that each supports. This
+// checkout must open the data of all of them after a full stop.
 const (
-	// FirstRelease wrote cluster version 1. This checkout must open its data after a full stop.
-	FirstRelease = "0b2bdf3"
-	// LatestRelease writes cluster version 2. This checkout must accept its data and its nodes.
-	LatestRelease = "679e562"
-	// Version3Release writes cluster version 3 and backup format 1. This checkout must accept its data and its nodes too.
+	Version1Release = "0b2bdf3"
+	Version2Release = "679e562"
 	Version3Release = "5c1499f"
+	Version4Release = "06eae7c"
+	// PreviousRelease is the only one that can run beside this checkout.
+	PreviousRelease = Version4Release
 )
 
 var releaseBuildMutex sync.Mutex

@@ -15,10 +15,10 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-func TestUpgrade_sandboxLimitsWaitForVersion3AndThenCoverOldData(t *testing.T) {
+func TestUpgrade_featuresOfVersion3CoverEarlierData(t *testing.T) {
 	t.Parallel()
-	cluster := startReleasedCluster(t)
-	d := newDataSet(t, cluster)
+	d := startClusterOfRelease(t, testcluster.Version2Release)
+	cluster := d.cluster
 	const path = "/v1/repos/team/base"
 	base := d.createRepository("team/base", "sha1")
 	d.pushCommit(base, largePushBytes)
@@ -26,32 +26,10 @@ func TestUpgrade_sandboxLimitsWaitForVersion3AndThenCoverOldData(t *testing.T) {
 	d.node.Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "team", Access: api.AccessWrite}, &manager)
 	d.recordResponse(http.StatusCreated, request{method: http.MethodPost, path: path + "/forks", token: manager.Token, idempotencyKey: "old", body: api.ForkRequest{Name: "team/old"}})
 
-	upgradeNode := func(node *testcluster.Node) {
-		installCurrentBinary(node, testcluster.GetExecutable(t))
+	for _, node := range cluster.Nodes {
 		node.Command = append(node.Command, "--restore-window=1h")
-		node.Restart()
-		cluster.WaitUntilHealthy()
 	}
-	upgradeNode(d.node)
-	for _, refused := range []request{
-		{method: http.MethodPost, path: path + "/forks", body: api.ForkRequest{Name: "team/new", Access: api.AccessPush}},
-		{method: http.MethodPost, path: path + "/forks", body: api.ForkRequest{Name: "team/new", ReadRepos: []string{"team/old"}}},
-		{method: http.MethodPatch, path: path, body: api.UpdateRequest{MaxBytes: new(int64(1))}},
-		{method: http.MethodGet, path: "/v1/repos?label=a=b"},
-		{method: http.MethodGet, path: path + "/tree?recursive=true"},
-		{method: http.MethodPost, path: path + "/merges", body: api.MergeRequest{SourceRef: "main", Strategy: api.StrategyMerge}},
-		{method: http.MethodGet, path: "/v1/namespaces/team/events"},
-	} {
-		response := d.node.Send(refused.method, refused.path, refused.body)
-		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
-		require.Contains(t, string(response.Body), "requires cluster version 3")
-	}
-	_, err := testcluster.CloneWorkTree(t, d.node.GetRemote(base.Name)).TryGit("push", "origin", "HEAD:refs/land/main")
-	require.ErrorContains(t, err, "cluster version 3")
-	for _, node := range cluster.Nodes[1:] {
-		upgradeNode(node)
-	}
-	waitForVersion3OnEveryNode(t, cluster)
+	restartWithCurrentBinary(d)
 
 	var sandbox api.Repository
 	d.node.WithToken(manager.Token).Call(http.MethodPost, path+"/forks", api.ForkRequest{Name: "team/new", Access: api.AccessPush, ReadRepos: []string{"team/old"}, MaxBytes: 1000}, &sandbox)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,19 +15,52 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// requireRefusal starts the binary of release as node, and expects it to exit with expectedError.
-func requireRefusal(t *testing.T, node *testcluster.Node, release, expectedError string) {
+// requireRefusal starts executable as node, and expects it to exit with expectedError.
+func requireRefusal(t *testing.T, node *testcluster.Node, executable, expectedError string) {
 	t.Helper()
-	node.Command[0] = testcluster.GetReleasedExecutable(t, release)
+	node.Command[0] = executable
 	node.Start()
 	testcluster.WaitUntil(t, func() error {
 		if node.IsRunning() {
-			return errors.New("the released binary is still running")
+			return errors.New("the node is still running")
 		}
 		return nil
 	})
 	require.Error(t, node.WaitForExit())
 	require.Regexp(t, expectedError+".*$", node.ReadLogTail())
+}
+
+func readDataDirectory(t *testing.T, node *testcluster.Node) map[string]string {
+	contents := map[string]string{}
+	for path := range node.ListFiles("") {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		contents[path] = string(content)
+	}
+	return contents
+}
+
+// requireHarmlessRefusal upgrades node alone, with its data and without. The cluster must keep its
+// version and serve, and node must return to its release.
+func requireHarmlessRefusal(d *dataSet, node *testcluster.Node, expectedError string) {
+	released, current := node.Command[0], testcluster.GetExecutable(d.t)
+	d.node = d.listOtherNodes(node)[0]
+	node.Kill()
+	expectedContents, copied := readDataDirectory(d.t, node), node.CopyData()
+	requireRefusal(d.t, node, current, expectedError)
+	require.Equal(d.t, expectedContents, readDataDirectory(d.t, node))
+	node.RemoveData()
+	requireRefusal(d.t, node, current, expectedError)
+	node.RestoreData(copied)
+
+	node.Command[0] = released
+	node.Start()
+	node.WaitUntilReady()
+	writeSHA256(d, "after-refusal")
+	d.verify(node)
+	if d.version > model.ClusterVersion1 { // The first release does not report its version.
+		require.EqualValues(d.t, d.version, d.node.GetStatus().ClusterVersion)
+	}
 }
 
 func TestClusterVersion_newClusterStartsAtSupportedVersion(t *testing.T) {
@@ -35,46 +70,99 @@ func TestClusterVersion_newClusterStartsAtSupportedVersion(t *testing.T) {
 	require.EqualValues(t, model.SupportedClusterVersion, status.ClusterVersion)
 	require.EqualValues(t, model.SupportedClusterVersion, status.Nodes[0].SupportedVersion)
 	cluster.KillAll()
-	requireRefusal(t, cluster.Nodes[0], testcluster.LatestRelease, "has format version 4")
+	requireRefusal(t, cluster.Nodes[0], testcluster.GetReleasedExecutable(t, testcluster.PreviousRelease), "has format version 5")
 }
 
 func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
 	t.Parallel()
-	executable, cluster := testcluster.GetExecutable(t), startReleasedCluster(t)
-	d := newDataSet(t, cluster)
+	d := startClusterOfRelease(t, testcluster.PreviousRelease)
 	writeSmallPacks(d, "team")
-	last := cluster.Nodes[3]
-	for _, node := range cluster.Nodes[:3] {
-		node.Command[0] = executable
-		node.Restart()
-		cluster.WaitUntilHealthy()
-	}
-	// Each release reports the traffic of its own nodes.
-	for node, expectedCount := range map[*testcluster.Node]int{cluster.Nodes[0]: 3, last: 1} {
-		testcluster.WaitUntil(t, func() error {
-			var traffic api.Traffic
-			err := node.TryCall(http.MethodGet, "/v1/cluster/traffic", nil, &traffic)
-			if err == nil && len(traffic.Nodes) != expectedCount {
-				return fmt.Errorf("node %s reports the traffic of %d nodes: expected %d", node.ID, len(traffic.Nodes), expectedCount)
-			}
-			return err
-		})
-	}
+	last := d.cluster.Nodes[3]
+	released, current := last.Command[0], testcluster.GetExecutable(t)
+	d.restartWithExecutable(current, d.listOtherNodes(last)...)
 	last.Stop()
 	testcluster.WaitUntil(t, func() error {
-		require.EqualValues(t, model.ClusterVersion2, d.node.GetStatus().ClusterVersion)
+		require.EqualValues(t, model.MinClusterVersion, d.node.GetStatus().ClusterVersion)
 		return d.node.TryCall(http.MethodDelete, "/v1/cluster/nodes/"+last.ID, nil, nil)
 	})
-	waitForSupportedVersion(cluster)
+	d.waitForVersion(model.SupportedClusterVersion)
 
-	const joinError = "the cluster is at version 4, but the release on node n3 supports only version 2"
-	requireRefusal(t, last, testcluster.LatestRelease, joinError)
+	const joinError = "the cluster is at version 5, but the release on node n3 supports only version 4"
+	requireRefusal(t, last, released, joinError)
 	last.RemoveData()
-	requireRefusal(t, last, testcluster.LatestRelease, joinError)
-	last.Command[0] = executable
+	requireRefusal(t, last, released, joinError)
+	last.Command[0] = current
 	last.Start()
 	last.WaitUntilReady()
-	d.verify(cluster.Nodes...)
+	d.verify(d.cluster.Nodes...)
 	last.Stop()
-	requireRefusal(t, last, testcluster.LatestRelease, "has format version 4")
+	requireRefusal(t, last, released, "has format version 5")
+}
+
+func TestEarlyNode_exitsUnchangedBesideAnOlderRelease(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{testcluster.Version1Release, testcluster.Version2Release, testcluster.Version3Release} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			d, owner := startSingleShardCluster(t, release)
+			requireHarmlessRefusal(d, owner, fmt.Sprintf("supports only cluster version %d, .*; stop every node", d.version))
+		})
+	}
+}
+
+// The member that is down keeps the previous release from raising the cluster version.
+func TestEarlyNode_exitsUnchangedUntilThePreviousReleaseHasRaisedTheVersion(t *testing.T) {
+	t.Parallel()
+	d := startClusterOfRelease(t, testcluster.Version3Release)
+	writeSmallPacks(d, "stored")
+	early, last := d.cluster.Nodes[1], d.cluster.Nodes[3]
+	previous := testcluster.GetReleasedExecutable(t, testcluster.PreviousRelease)
+	d.restartWithExecutable(previous, d.listOtherNodes(last)...)
+	// It is drained, because a replica that restarts waits for the other voters.
+	d.node.Call(http.MethodPost, "/v1/cluster/nodes/"+last.ID+"/drain", nil, nil)
+	d.cluster.WaitForStatus(func(status *api.Cluster) bool {
+		return status.Nodes[last.Index].ReplicaCount == 0 && status.Recovery.Balanced
+	})
+	last.Stop()
+	requireHarmlessRefusal(d, early, "runs at cluster version 3, .*; finish the upgrade")
+
+	last.Command[0] = previous
+	last.Start()
+	d.waitForVersion(model.MinClusterVersion)
+	early.Command[0] = testcluster.GetExecutable(t)
+	early.Restart()
+	early.WaitUntilReady()
+	d.verify(early)
+}
+
+// The other nodes are down when the early one starts, so it cannot detect them.
+func TestEarlyNode_staysApartFromOlderNodesThatStartLater(t *testing.T) {
+	t.Parallel()
+	d, early := startSingleShardCluster(t, testcluster.Version3Release)
+	others := d.listOtherNodes(early)
+	d.cluster.KillAll()
+	early.Command[0] = testcluster.GetExecutable(t)
+	waitForLog := func(expected string) {
+		testcluster.WaitUntil(t, func() error {
+			if !strings.Contains(early.ReadLogTail(), expected) {
+				return fmt.Errorf("the log of node %s lacks %q", early.ID, expected)
+			}
+			return nil
+		})
+	}
+	early.Start()
+	waitForLog("raising the cluster version")
+	for _, node := range others {
+		node.Start()
+	}
+	waitForLog("the peer supports only cluster version 3, but this node is at version 4; stop and upgrade the peer")
+	require.Equal(t, http.StatusServiceUnavailable, early.Send(http.MethodGet, "/readyz", nil).StatusCode)
+	d.node = others[0]
+	d.node.WaitUntilReady()
+	writeSHA256(d, "beside")
+	d.verify(others...)
+	require.EqualValues(t, model.ClusterVersion3, d.node.GetStatus().ClusterVersion)
+
+	restartWithCurrentBinary(d)
+	d.verify(d.cluster.Nodes...)
 }

@@ -45,16 +45,14 @@ type dataSet struct {
 	lastSeed uint64
 	// laterRestores restore each backup again, once the cluster is upgraded.
 	laterRestores []func()
-	// laterLandings repeat each rejected landing, once the cluster is upgraded.
-	laterLandings []func()
 	// fillerIDs lists the repositories that waitWithCheckpoints has created and deleted.
 	fillerIDs []string
-	// hasRecordedRewinds is set if the scenarios were written at cluster version 3.
+	// hasRecordedRewinds is set if the scenarios were written at cluster version 3 or later.
 	hasRecordedRewinds bool
 	// hasLostPack is set after writeForcedRecovery.
 	hasLostPack bool
-	// isAtVersion4 is set by waitForVersion4OnEveryNode.
-	isAtVersion4 bool
+	// version is the cluster version. startRelease and waitForVersion set it.
+	version model.ClusterVersion
 }
 
 // repository is the expected state of a repository: the refs and objects of its work tree.
@@ -66,7 +64,7 @@ type repository struct {
 }
 
 func newDataSet(t *testing.T, cluster *testcluster.Cluster) *dataSet {
-	return &dataSet{t: t, cluster: cluster, node: cluster.Nodes[0], repositories: map[string]*repository{}}
+	return &dataSet{t: t, cluster: cluster, version: model.SupportedClusterVersion, node: cluster.Nodes[0], repositories: map[string]*repository{}}
 }
 
 func (d *dataSet) createRepository(name, objectFormat string) *repository {

@@ -21,22 +21,23 @@ import (
 
 var version1Formats = []string{"inline pack", "pack file", "restricted lineage"}
 
-var version3Formats = []string{"table j", "table m", "cloned tips", "first rewind", "collected versions", "backup origin", "copied bytes"}
+var version3Formats = []string{
+	"row V", "table d", "tag list", "row extent", "inline index beside a file", "table j", "table m", "cloned tips", "first rewind", "collected versions", "backup origin",
+}
 
 var version4Formats = []string{
-	"row X", "table P", "table y", "table z", "charged record", "landed commit", "fork branch", "collected gaps", "eventless count", "token key", "copied ref bytes", "restore time",
-	"table D", "table L", "separate ref credit", "dropped target", "removed ids", "extent file with id", "rejected landing response", "expected id",
+	"table P", "table y", "table z", "charged record", "landed commit", "fork branch", "collected gaps", "eventless count", "token key",
+	"table D", "table L", "separate ref credit", "dropped target", "removed ids", "extent file with id", "expected id",
 }
 
 // expectedFormats lists what the data set of each release must contain.
 var expectedFormats = map[string][]string{
-	testcluster.FirstRelease: append([]string{"index file"}, version1Formats...),
-	testcluster.LatestRelease: append([]string{
+	testcluster.Version1Release: append([]string{"index file"}, version1Formats...),
+	testcluster.Version2Release: append([]string{
 		"row V", "table d", "finished recovery", "epochs", "pinned ancestors", "lost extent", "tag list", "row extent", "inline index beside a file",
 	}, version1Formats...),
-	testcluster.Version3Release: append([]string{
-		"row V", "table d", "tag list", "row extent", "inline index beside a file", "table j", "table m", "cloned tips", "first rewind", "collected versions", "backup origin",
-	}, version1Formats...),
+	testcluster.Version3Release: slices.Concat(version1Formats, version3Formats),
+	testcluster.Version4Release: slices.Concat(version1Formats, version3Formats, version4Formats),
 }
 
 // formatSet holds the names of stored formats.
@@ -74,13 +75,15 @@ func listStoredFormats(t *testing.T, cluster *testcluster.Cluster) []string {
 	return slices.Sorted(maps.Keys(formats))
 }
 
-// requireEqualCatalogRecords compares the repositories whose name has prefix. Every node must have every shard.
+// requireEqualCatalogRecords compares "stored/small" and the repositories whose name has prefix.
+// Every node must have every shard.
 func requireEqualCatalogRecords(t *testing.T, cluster *testcluster.Cluster, prefix string) {
 	records := make([][]*model.Repository, len(cluster.Nodes))
 	for index, node := range cluster.Nodes {
 		visitCatalogs(t, node, func(rows catalog.Store) {
 			for key, value := range rows.Scan("r", "r") {
-				if record := catalog.DecodeRepositoryRow(key, value); strings.HasPrefix(record.Name, prefix) {
+				record := catalog.DecodeRepositoryRow(key, value)
+				if record.Name == "stored/small" || strings.HasPrefix(record.Name, prefix) {
 					records[index] = append(records[index], record)
 				}
 			}
@@ -100,8 +103,6 @@ func (s formatSet) addExtentFiles(t *testing.T, node *testcluster.Node) {
 
 func (s formatSet) addCatalog(rows catalog.Store) {
 	s.addIf(rows.Get("V") != nil, "row V")
-	s.addIf(rows.Get("X") != nil, "row X")
-	s.addIf(bytes.Contains(rows.Get("a"), []byte(conflictingPath)), "rejected landing response")
 	for _, row := range rows.Scan("i", "i") {
 		s.addIdempotencyRecord(row)
 	}
@@ -135,7 +136,6 @@ func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *mod
 	s.addIf(state.FirstRewindSeq > 0, "first rewind")
 	s.addIf(!state.Collected.IsZero(), "collected versions")
 	s.addIf(record.Origin != nil, "backup origin")
-	s.addIf(record.CopiedBytes != 0, "copied bytes")
 	s.addIf(len(state.Epochs) > 0, "epochs")
 	s.addIf(len(record.PinnedAncestors) > 0, "pinned ancestors")
 	s.addIf(state.Lineage.RestrictedCount > 0, "restricted lineage")
@@ -144,9 +144,7 @@ func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *mod
 	s.addIf(len(state.Collected.Gaps) > 0, "collected gaps")
 	s.addIf(record.EventlessCount > 0, "eventless count")
 	s.addIf(record.TokenKeyID != 0, "token key")
-	s.addIf(record.CopiedTargets != nil && record.CopiedTargets.RestoredAt != 0, "restore time")
 	s.addIf(len(record.RemovedIDs) > 0, "removed ids")
-	s.addIf(record.CopiedRefBytes != 0, "copied ref bytes")
 	s.addIf(record.HasSeparateRefCredit, "separate ref credit")
 	if _, err := os.Stat(repodb.GetPath(dataDirectory, state.ID)); err != nil || state.Seq == 0 {
 		return // An interrupted checkpoint may have removed the database of a deleted repository.

@@ -15,7 +15,7 @@ import (
 func TestUpgrade_knownIssueUnidentifiedCopiesCountAgainstTheQuota(t *testing.T) {
 	t.Parallel()
 	const forkCount, maxBytes = 18, 50_000
-	d := newDataSet(t, startClusterOfRelease(t, testcluster.LatestRelease))
+	d := startSingleNode(t, testcluster.Version2Release)
 	// The last fork flattens the returned repository, which copies what fill has written to its parent.
 	buildChain := func(namespace string, fill func(*repository)) *repository {
 		chain := []*repository{d.createRepository(namespace+"/chain-0", "sha1")}

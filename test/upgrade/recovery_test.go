@@ -7,8 +7,6 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
-	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -100,67 +98,4 @@ func recoverLeaderlessShards(d *dataSet) {
 		}
 		return recoveries.Wait()
 	})
-}
-
-// It covers command hl, key rq of the placement map, and methods 36, 37 and 243.
-func TestUpgrade_forcedRecoveryWritesVersion4FormatsOnlyAfterTheRise(t *testing.T) {
-	t.Parallel()
-	for name, upgradedCount := range map[string]int{"mixed cluster": 3, "cluster version 4": 4} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := startClusterOfRelease(t, testcluster.Version3Release)
-			d, survivor, lostNodes := newDataSet(t, cluster), cluster.Nodes[1], cluster.Nodes[2:]
-			var rolledBack model.ShardID
-			parent := d.createRepository(d.findName("parent", func(shard model.ShardID, placement api.Placement) bool {
-				rolledBack = shard
-				return !slices.Contains(placement.Replicas, d.node.ID)
-			}), "sha1")
-			forkName := d.findName("fork", func(_ model.ShardID, placement api.Placement) bool {
-				return slices.Contains(placement.Replicas, d.node.ID) && slices.Contains(placement.Replicas, survivor.ID)
-			})
-			lostNodes[0].Stop() // The push then needs survivor for its quorum.
-			d.pushCommit(parent, smallPushBytes)
-			d.restartWithExecutable(testcluster.GetExecutable(t), cluster.Nodes[:upgradedCount]...)
-			if upgradedCount == len(cluster.Nodes) {
-				d.waitForVersion4OnEveryNode()
-			}
-
-			survivor.Stop()
-			d.pushCommit(parent, smallPushBytes)
-			fork := d.forkRepository(parent, api.ForkRequest{Name: forkName})
-			for _, node := range lostNodes {
-				node.Kill()
-				node.RemoveData()
-			}
-			survivor.Start()
-			recoverAndRestorePins(d, survivor, rolledBack)
-			if d.isAtVersion4 {
-				_, err := fork.TryGit("push", d.node.GetRemote(forkName), "main:topic")
-				require.ErrorContains(t, err, "forced recovery dropped")
-			}
-
-			removeNode := func(query string) *testcluster.Response {
-				response, err := d.node.TrySend(http.MethodDelete, "/v1/cluster/nodes/"+lostNodes[0].ID+query, nil, http.Header{api.IdempotencyKeyHeader: {"removal"}})
-				require.NoError(t, err)
-				return response
-			}
-			testcluster.WaitUntil(t, func() error {
-				if response := removeNode("?accept_data_loss=true"); response.StatusCode != http.StatusNoContent {
-					return response
-				}
-				return nil
-			})
-			require.Equal(t, d.isAtVersion4, strings.Contains(string(removeNode("").Body), "already used with a different request"))
-
-			for _, node := range lostNodes {
-				node.Start()
-				node.WaitUntilReady()
-			}
-			cluster.WaitUntilBalanced()
-			parent.RunGit("reset", "--hard", "HEAD~")
-			delete(d.repositories, forkName)
-			d.pushCommit(parent, smallPushBytes)
-			d.verify(lostNodes[1])
-		})
-	}
 }

@@ -11,9 +11,10 @@ import (
 
 // releaseScenarios are the scenarios that only one release can write.
 var releaseScenarios = map[string][]func(d *dataSet, namespace string){
-	testcluster.FirstRelease:    {writeUncheckedSubmodule},
-	testcluster.LatestRelease:   {writeKeptTags},
+	testcluster.Version1Release: {writeUncheckedSubmodule},
+	testcluster.Version2Release: {writeKeptTags},
 	testcluster.Version3Release: {writeKeptTags},
+	testcluster.Version4Release: {writeKeptTags},
 }
 
 // version3Scenarios run on the upgraded data, before a crash of all nodes and the loss of a disk.

@@ -24,14 +24,6 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// startReleasedNode starts a cluster of one node of Version3Release.
-func startReleasedNode(t *testing.T) *dataSet {
-	executable := testcluster.GetReleasedExecutable(t, testcluster.Version3Release)
-	d := newDataSet(t, testcluster.Start(t, testcluster.Options{NodeCount: 1, ShardCount: 1, ConfigureNode: func(node *testcluster.Node) { node.Command[0] = executable }}))
-	waitForVersion3OnEveryNode(t, d.cluster)
-	return d
-}
-
 // startProxy returns the URL of a proxy for d.node. It answers 403 to a request for which isAllowed returns false.
 func (d *dataSet) startProxy(isAllowed func(request *http.Request, body []byte) bool) string {
 	nodeURL, err := url.Parse(d.node.URL)
@@ -74,7 +66,7 @@ func (d *dataSet) requireReuse(expectsReuse bool, storeDirectory string, isFull 
 // The cluster has only the repositories that the test names, because the assertions count the bytes of its backups.
 func TestUpgrade_backupKeysOfEmptyAncestorsAndFullCheckpoints(t *testing.T) {
 	t.Parallel()
-	d := startReleasedNode(t)
+	d := startRelease(t, testcluster.Version3Release, testcluster.Options{NodeCount: 1, ShardCount: 1})
 	releasedExecutable := d.node.Command[0]
 	root := d.createRepository("team/root", "sha1")
 	child := d.forkRepository(root, api.ForkRequest{Name: "team/child"})
@@ -84,8 +76,7 @@ func TestUpgrade_backupKeysOfEmptyAncestorsAndFullCheckpoints(t *testing.T) {
 	d.pushCommit(root, smallPushBytes)
 	releasedStore := d.t.TempDir()
 	require.NoError(t, d.runBackupCommand("create", "--full", releasedStore))
-	d.restartWithExecutable(testcluster.GetExecutable(t), d.node)
-	d.waitForVersion4OnEveryNode()
+	restartWithCurrentBinary(d)
 
 	// A checkpoint has the format of a manifest. Without key F, only an incremental backup continues it.
 	releasedCheckpoint := t.TempDir()

@@ -14,9 +14,8 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// scenarios write the data set with the released binary, each time into another namespace. To cover
-// another format, add a function. Its repositories are verified and later modified by every test,
-// and recordResponse or dataSet.checks cover anything else.
+// scenarios write the data set with the binary of each release, each time into another namespace.
+// Their repositories are verified and modified after the upgrade.
 var scenarios = []func(d *dataSet, namespace string){
 	writeSmallPacks, writeLargeAndCompactedPacks, writeForkChain, writeRestrictedForks, writeSHA256,
 	writeTokens, writeIdempotentRequests, writeCursors, writeLongRefList,

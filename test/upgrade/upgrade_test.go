@@ -1,5 +1,6 @@
 // Package upgrade checks that this checkout serves what each release stored, and can replace the
-// latest one node by node. scenarios_test.go defines the data set.
+// previous one node by node. scenarios_test.go defines the data set, and runScenarios tests one
+// change of format.
 package upgrade
 
 import (
@@ -22,16 +23,24 @@ const (
 	largeLogFlag = "--checkpoint-bytes=64MiB"
 )
 
-func startReleasedCluster(t *testing.T) *testcluster.Cluster {
-	return startClusterOfRelease(t, testcluster.LatestRelease)
+// releaseVersions has the highest cluster version of each release.
+var releaseVersions = map[string]model.ClusterVersion{
+	testcluster.Version1Release: model.ClusterVersion1, testcluster.Version2Release: model.ClusterVersion2,
+	testcluster.Version3Release: model.ClusterVersion3, testcluster.Version4Release: model.ClusterVersion4,
+}
+
+func startRelease(t *testing.T, release string, options testcluster.Options) *dataSet {
+	executable := testcluster.GetReleasedExecutable(t, release)
+	options.NodeFlags = append(options.NodeFlags, smallLogFlag)
+	options.ConfigureNode = func(node *testcluster.Node) { node.Command[0] = executable }
+	d := newDataSet(t, testcluster.Start(t, options))
+	d.version = releaseVersions[release]
+	return d
 }
 
 // startClusterOfRelease has four nodes, so that each shard has a gateway without a replica.
-func startClusterOfRelease(t *testing.T, release string) *testcluster.Cluster {
-	executable := testcluster.GetReleasedExecutable(t, release)
-	return testcluster.Start(t, testcluster.Options{
-		NodeCount: 4, NodeFlags: []string{smallLogFlag}, ConfigureNode: func(node *testcluster.Node) { node.Command[0] = executable },
-	})
+func startClusterOfRelease(t *testing.T, release string) *dataSet {
+	return startRelease(t, release, testcluster.Options{NodeCount: 4})
 }
 
 // installCurrentBinary takes effect at the next start of node.
@@ -42,19 +51,24 @@ func installCurrentBinary(node *testcluster.Node, executable string) {
 // writeDataSet leaves one copy of the scenarios in databases, and one only in the log. A repository
 // of the first copy has effects in its tables, its journal and the log.
 func writeDataSet(t *testing.T, release string) *dataSet {
-	cluster := startClusterOfRelease(t, release)
-	d, scenarios := newDataSet(t, cluster), slices.Concat(scenarios, releaseScenarios[release])
-	if release == testcluster.LatestRelease {
+	d := startClusterOfRelease(t, release)
+	cluster, scenarios := d.cluster, slices.Concat(scenarios, releaseScenarios[release])
+	if release == testcluster.Version2Release {
 		writeForcedRecovery(d)
 		d.hasLostPack = true
 	}
 	for _, writeScenario := range scenarios {
 		writeScenario(d, "stored")
 	}
-	if release == testcluster.Version3Release {
+	if d.version >= model.ClusterVersion3 {
 		d.hasRecordedRewinds = true
 		for _, writeScenario := range []func(*dataSet, string){writeLabels, writeForkUpdate, writeAppendedPages, writeImmediateCollection, writeClonedTip, writeRestoredBackup} {
 			writeScenario(d, "version3")
+		}
+	}
+	if d.version >= model.ClusterVersion4 {
+		for _, writeScenario := range version4Scenarios {
+			writeScenario(d, "version4")
 		}
 	}
 	journaled := d.createRepository("stored/journaled", "sha1")
@@ -80,7 +94,7 @@ func writeDataSet(t *testing.T, release string) *dataSet {
 	for _, writeScenario := range scenarios {
 		writeScenario(d, "logged")
 	}
-	if release == testcluster.Version3Release {
+	if d.version >= model.ClusterVersion3 {
 		for _, writeScenario := range []func(*dataSet, string){writeLabels, writeForkUpdate, writeCollections, writeClonedTip, writeRestoredBackup} {
 			writeScenario(d, "version3-logged")
 		}
@@ -89,10 +103,20 @@ func writeDataSet(t *testing.T, release string) *dataSet {
 	return d
 }
 
-func waitForSupportedVersion(cluster *testcluster.Cluster) {
-	cluster.WaitForStatus(func(status *api.Cluster) bool {
-		return status.ClusterVersion == int(model.SupportedClusterVersion) && status.UnderReplicatedShards == 0
+// waitForVersion returns once every live node has stored version.
+func (d *dataSet) waitForVersion(version model.ClusterVersion) {
+	d.cluster.WaitForStatus(func(status *api.Cluster) bool {
+		return status.ClusterVersion == int(version) && status.UnderReplicatedShards == 0
 	})
+	d.version = version
+}
+
+// restoreBackups restores each backup that was created since the last call.
+func (d *dataSet) restoreBackups() {
+	for _, restore := range d.laterRestores {
+		restore()
+	}
+	d.laterRestores = nil
 }
 
 // emptyNode replaces the disk of node, and waits until it has copied its shards from its peers.
@@ -107,17 +131,17 @@ func emptyNode(cluster *testcluster.Cluster, node *testcluster.Node) {
 // modifyAndCollect checks that the upgraded data accepts pushes, forks and compaction, can be
 // copied to an empty node, and leaves no file once it is deleted.
 func modifyAndCollect(d *dataSet) {
-	for _, restore := range d.laterRestores {
-		restore()
-	}
+	d.restoreBackups()
 	for index, stored := range d.listRepositories() {
+		if stored.ReadOnly {
+			continue
+		}
 		fork := d.forkRepository(stored, api.ForkRequest{Name: stored.Name + "-new"})
 		fork.hiddenCommits = append(fork.hiddenCommits, d.pushCommit(stored, []int{smallPushBytes, rowPushBytes, smallPushBytes, largePushBytes}[index%4]))
 		if index%3 != 0 {
 			d.pushCommit(fork, smallPushBytes)
 		}
 	}
-	waitForVersion3OnEveryNode(d.t, d.cluster)
 	for _, writeScenario := range version3Scenarios {
 		writeScenario(d, "upgraded")
 	}
@@ -165,12 +189,12 @@ func startUpgradedCluster(d *dataSet) {
 	}
 	d.cluster.StartAll()
 	d.verify(d.cluster.Nodes...)
-	waitForSupportedVersion(d.cluster)
+	d.waitForVersion(model.SupportedClusterVersion)
 }
 
 func TestUpgrade_afterCleanStopAndAfterCrash(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{testcluster.Version3Release, testcluster.LatestRelease, testcluster.FirstRelease} {
+	for release := range releaseVersions {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			d := writeDataSet(t, release)
@@ -194,7 +218,6 @@ func TestUpgrade_afterCleanStopAndAfterCrash(t *testing.T) {
 				node.RestoreData(crashedDirectories[node.Index])
 			}
 			startUpgradedCluster(d)
-			waitForVersion3OnEveryNode(t, cluster)
 			writeRestoredBackup(d, "upgraded")
 			modifyAndCollect(d)
 		})
@@ -203,27 +226,13 @@ func TestUpgrade_afterCleanStopAndAfterCrash(t *testing.T) {
 
 func TestUpgrade_rollingUnderLoadFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	runForRollingReleases(t, checkRollingUpgrade)
-}
-
-// runForRollingReleases runs check for each release that can run beside this checkout.
-func runForRollingReleases(t *testing.T, check func(t *testing.T, release string, version model.ClusterVersion)) {
-	for release, version := range map[string]model.ClusterVersion{testcluster.LatestRelease: model.ClusterVersion2, testcluster.Version3Release: model.ClusterVersion3} {
-		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			check(t, release, version)
-		})
-	}
-}
-
-func checkRollingUpgrade(t *testing.T, release string, version model.ClusterVersion) {
-	executable, d := testcluster.GetExecutable(t), writeDataSet(t, release)
+	executable, d := testcluster.GetExecutable(t), writeDataSet(t, testcluster.PreviousRelease)
 	cluster := d.cluster
 	load, stopLoad := startLoad(d)
 	for _, node := range cluster.Nodes {
 		load.waitForRounds()
 		if node.Index > 0 {
-			require.EqualValues(t, version, cluster.Nodes[0].GetStatus().ClusterVersion)
+			require.EqualValues(t, d.version, cluster.Nodes[0].GetStatus().ClusterVersion)
 		}
 		if node.Index == len(cluster.Nodes)/2 {
 			d.verify(cluster.Nodes...)
@@ -234,7 +243,7 @@ func checkRollingUpgrade(t *testing.T, release string, version model.ClusterVers
 		load.setGateways(cluster.Nodes)
 		cluster.WaitUntilBalanced()
 	}
-	waitForSupportedVersion(cluster)
+	d.waitForVersion(model.SupportedClusterVersion)
 	load.waitForRounds()
 	stopLoad()
 	d.verify(cluster.Nodes...)
@@ -243,18 +252,14 @@ func checkRollingUpgrade(t *testing.T, release string, version model.ClusterVers
 
 func TestUpgrade_eachReleaseReadsAndCopiesWhatTheOtherWrites(t *testing.T) {
 	t.Parallel()
-	runForRollingReleases(t, checkMixedCluster)
-}
-
-func checkMixedCluster(t *testing.T, release string, version model.ClusterVersion) {
-	executable, cluster := testcluster.GetExecutable(t), startClusterOfRelease(t, release)
+	executable, d := testcluster.GetExecutable(t), startClusterOfRelease(t, testcluster.PreviousRelease)
+	cluster := d.cluster
 	upgraded, released := cluster.Nodes[:2], cluster.Nodes[2:]
 	for _, node := range upgraded {
 		installCurrentBinary(node, executable)
 		node.Restart()
 		cluster.WaitUntilBalanced()
 	}
-	d := newDataSet(t, cluster)
 	for _, d.node = range []*testcluster.Node{upgraded[0], released[0]} {
 		for _, writeScenario := range scenarios {
 			writeScenario(d, "through-"+d.node.ID)
@@ -266,6 +271,6 @@ func checkMixedCluster(t *testing.T, release string, version model.ClusterVersio
 	for _, node := range []*testcluster.Node{released[1], upgraded[1], upgraded[0]} {
 		emptyNode(cluster, node)
 	}
-	require.EqualValues(t, version, upgraded[1].GetStatus().ClusterVersion)
+	require.EqualValues(t, d.version, upgraded[1].GetStatus().ClusterVersion)
 	d.verify(cluster.Nodes...)
 }

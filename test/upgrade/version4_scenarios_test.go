@@ -12,11 +12,10 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// version4Scenarios send the requests whose log entries or rows cluster version 4 has changed. They run
-// before the rise and after it, and assert the new behavior if dataSet.isAtVersion4 is set.
-var version4Scenarios = []func(d *dataSet, namespace string){
+// version4Scenarios send the requests whose log entries or rows cluster version 4 has changed.
+var version4Scenarios = []scenario{
 	writeForkBranch, writeChargedRecords, writeLandedCommit, writePurgedFeed, writeCollectedGap, writeForwardedLanding, writeDroppedTarget, writeFeedDelivery,
-	writeConditionalDeletions, writeSelfProtection, writeKeptTags, writeIdempotentRequests, writeTokens, writeRestoredBackup, writeCopiedMerge, writeExpectedID,
+	writeConditionalDeletions, writeSelfProtection, writeCopiedMerge, writeExpectedID,
 }
 
 func (d *dataSet) pruneNow(target *repository) (result api.GarbageCollection) {
@@ -29,10 +28,7 @@ func writeForkBranch(d *dataSet, namespace string) {
 	const newBranch = "topic/101"
 	fork := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/new-default"})
 	d.node.Call(http.MethodPatch, "/v1/repos/"+fork.Name, api.UpdateRequest{DefaultBranch: new(newBranch)}, nil)
-	expectedBase := fork.RunGit("rev-parse", newBranch)
-	if d.isAtVersion4 {
-		expectedBase = fork.RunGit("rev-parse", "main")
-	}
+	expectedBase := fork.RunGit("rev-parse", "main")
 	d.checks = append(d.checks, func(node *testcluster.Node) {
 		var comparison api.Comparison
 		node.Call(http.MethodGet, "/v1/repos/"+fork.Name+"/compare?head=main", nil, &comparison)
@@ -69,15 +65,11 @@ func writeForwardedLanding(d *dataSet, namespace string) {
 	target.RunGit("checkout", "--detach", "main~")
 	conflicting := target.CommitFile(conflictingPath, []byte("conflicting content"))
 	target.RunGit("checkout", "main")
-	requireConflict := func() {
-		_, err := target.TryGit("-c", forwardingOption, "push", remote, conflicting+":refs/land/main")
-		require.ErrorContains(d.t, err, "CONFLICT in "+conflictingPath)
-	}
-	requireConflict()
-	d.laterLandings = append(d.laterLandings, requireConflict)
+	_, err := target.TryGit("-c", forwardingOption, "push", remote, conflicting+":refs/land/main")
+	require.ErrorContains(d.t, err, "CONFLICT in "+conflictingPath)
 }
 
-// writeExpectedID covers key x of an idempotency record. A record without it matches any id.
+// writeExpectedID covers key x of an idempotency record.
 func writeExpectedID(d *dataSet, namespace string) {
 	target := d.node.CreateRepository(namespace + "/deleted-by-id")
 	requireStatus := func(node *testcluster.Node, id string, expectedStatus int) {
@@ -87,13 +79,10 @@ func writeExpectedID(d *dataSet, namespace string) {
 		require.Equal(d.t, expectedStatus, response.StatusCode, "id %s through %s: %s", id, node.ID, response.Body)
 	}
 	requireStatus(d.node, target.ID, http.StatusNoContent)
-	otherID, expectedStatus := d.repositories["stored/small"].ID, http.StatusNoContent
-	if d.isAtVersion4 {
-		expectedStatus = http.StatusConflict
-	}
+	otherID := d.repositories["stored/small"].ID
 	d.checks = append(d.checks, func(node *testcluster.Node) {
 		requireStatus(node, target.ID, http.StatusNoContent)
-		requireStatus(node, otherID, expectedStatus)
+		requireStatus(node, otherID, http.StatusConflict)
 	})
 }
 
@@ -109,10 +98,6 @@ func writeLandedCommit(d *dataSet, namespace string) {
 	target, input := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/landed"}), newCommitRequest("main")
 	input.Land = true
 	d.recordResponse(http.StatusCreated, request{method: http.MethodPost, path: "/v1/repos/" + target.Name + "/commits", idempotencyKey: namespace + "-landing", body: input})
-	if !d.isAtVersion4 { // A released gateway reads the commit for each repetition.
-		target.RunGit("pull", "--ff-only", d.node.GetRemote(target.Name), "main")
-		return
-	}
 	d.pushRefs(target)
 	require.Positive(d.t, d.pruneNow(target).RemovedObjects)
 }
@@ -147,10 +132,6 @@ func writePurgedFeed(d *dataSet, namespace string) {
 		delete(d.repositories, target.Name)
 		return commits
 	}
-	if !d.isAtVersion4 {
-		pushAndPurge()
-		return
-	}
 	feed := d.openFeed(gateway.URL + "/v1/repos/" + target.Name + "/events")
 	defer feed.Close()
 	gateway.Pause()
@@ -175,10 +156,7 @@ func writeCollectedGap(d *dataSet, namespace string) {
 	d.pushCommit(parent, smallPushBytes)
 	d.rewindMain(parent)
 	names := d.pruneNow(parent).RetainingForkNames
-	require.Contains(d.t, names, retaining.Name)
-	if d.isAtVersion4 {
-		require.Len(d.t, names, 1)
-	}
+	require.Equal(d.t, []string{retaining.Name}, names)
 }
 
 // writeCopiedMerge covers key RI of a repository, and key r of a collection.
@@ -189,9 +167,7 @@ func writeCopiedMerge(d *dataSet, namespace string) {
 	d.node.Call(http.MethodPost, "/v1/repos/"+fork.Name+"/merges", api.MergeRequest{SourceRepo: parent.Name, SourceRef: "main", Strategy: api.StrategyMerge}, nil)
 	fork.RunGit("pull", "--ff-only", d.node.GetRemote(fork.Name), "main")
 	d.rewindMain(parent)
-	if names := d.pruneNow(parent).RetainingForkNames; d.isAtVersion4 {
-		require.Equal(d.t, []string{fork.Name}, names)
-	}
+	require.Equal(d.t, []string{fork.Name}, d.pruneNow(parent).RetainingForkNames)
 }
 
 // writeConditionalDeletions covers the command keys uw and sp.
@@ -216,9 +192,5 @@ func writeSelfProtection(d *dataSet, namespace string) {
 		d.node.Call(http.MethodPatch, "/v1/repos/"+forkName, api.UpdateRequest{ReadOnly: &isReadOnly}, nil)
 	}
 	d.node.Call(http.MethodDelete, "/v1/namespaces/"+namespace, nil, nil)
-	expectedStatus := http.StatusOK
-	if d.isAtVersion4 {
-		expectedStatus = http.StatusNotFound
-	}
-	d.recordResponse(expectedStatus, request{method: http.MethodGet, path: "/v1/repos/" + forkName})
+	d.recordResponse(http.StatusNotFound, request{method: http.MethodGet, path: "/v1/repos/" + forkName})
 }

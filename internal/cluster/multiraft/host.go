@@ -55,8 +55,6 @@ type Config struct {
 	GetReplicas func(model.ShardID) []model.NodeID
 	// GetClusterVersion is model.Directory.GetClusterVersion.
 	GetClusterVersion func() model.ClusterVersion
-	// IsLeadershipDisabled is core.Config.IsLeadershipDisabled. It must not block or call the Host.
-	IsLeadershipDisabled func() bool
 	// OnLiveness, if not nil, is told when a node that shares a group starts or stops being
 	// heard and healthy. Calls come from one goroutine.
 	OnLiveness func(node model.NodeID, live bool)
@@ -112,7 +110,7 @@ func Open(config Config) (*Host, error) {
 		environment: newEnvironment(config), syncSignal: wait.NewSignal(), releaseSignal: wait.NewSignal()}
 	_, endOffset := log.GetRange()
 	h.node = core.NewNode(core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
-		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset, IsLeadershipDisabled: config.IsLeadershipDisabled,
+		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,
 		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes, BusyEntryCount: busyEntryCount})
 	h.executor.flush = h.flushNode
 	h.groups.Store(&map[model.ShardID]*Group{})

@@ -1,9 +1,7 @@
 package placement
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,27 +34,22 @@ func TestComputeClusterVersion_risesOnlyWithEveryMember(t *testing.T) {
 	}
 }
 
-// A leader proposes entries of its own cluster version, which stop a member that supports only version 1.
-func TestService_winsNoElectionBeforeItHasCheckedPeerReleases(t *testing.T) {
-	t.Parallel()
-	services, _ := startEmptyNodes(t, plan.ReplicationFactor, false)
-	var nodes []plan.Node
-	for _, s := range services {
-		require.NoError(t, s.Close()) // Raft continues, and checkPeerReleases never succeeds.
-		nodes = append(nodes, plan.NewNode(s.Identity))
+func TestCheckPeerVersion_refusesOnlyPeersOfThisClusterBelowTheMinimum(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		peer          callerInfo
+		expectedError string
+	}{
+		"first release":   {callerInfo{ClusterID: "own"}, "supports only cluster version 1"},
+		"empty old node":  {callerInfo{ClusterVersion: 2, SupportedVersion: 3}, "supports only cluster version 3"},
+		"before the rise": {callerInfo{ClusterID: "own", ClusterVersion: 3, SupportedVersion: 4}, "runs at cluster version 3"},
+		"after the rise":  {callerInfo{ClusterID: "own", ClusterVersion: 4, SupportedVersion: 4}, ""},
+		"empty node":      {callerInfo{ClusterVersion: 2, SupportedVersion: 4}, ""},
+		"another cluster": {callerInfo{ClusterID: "other", ClusterVersion: 3, SupportedVersion: 3}, ""},
+	} {
+		if err := checkPeerVersion(&testCase.peer, "own"); testCase.expectedError == "" {
+			require.NoError(t, err, name)
+		} else {
+			require.ErrorContains(t, err, testCase.expectedError, name)
+		}
 	}
-	for _, s := range services {
-		_, err := s.handlePrepareMap(t.Context(), plan.NewMap("test", nodes, 0))
-		require.NoError(t, err)
-		require.NoError(t, s.activatePreparedMap("test"))
-		require.True(t, s.Directory.MayRunBesideFirstRelease())
-	}
-	leadsAboveVersion1 := func(s *Service) bool {
-		_, _, err := s.getLedGroup(model.SystemShard)
-		return err == nil && s.Directory.GetClusterVersion() > model.ClusterVersion1
-	}
-	hasLeader := func() bool { return slices.ContainsFunc(services, leadsAboveVersion1) }
-	require.Never(t, hasLeader, 3*time.Second, 10*time.Millisecond)
-	require.NoError(t, services[0].checkPeerReleases(t.Context()))
-	require.Eventually(t, hasLeader, time.Minute, 10*time.Millisecond)
 }

@@ -16,6 +16,11 @@ import (
 	"gitfleet/internal/model"
 )
 
+const (
+	directoryName = "placement"
+	cacheFileName = "cached-map"
+)
+
 // Directory is a node's cached copy of the placement map. It is persisted, so that a restarted
 // node finds its peers and routes requests while the system shard has no leader.
 // No safety property depends on its age.
@@ -27,8 +32,6 @@ type Directory struct {
 	view          atomic.Pointer[mapView]
 	// needsFullMap is set after an update that was based on another history than view.
 	needsFullMap atomic.Bool
-	// hasCheckedReleases is set once Service.checkPeerReleases has succeeded.
-	hasCheckedReleases atomic.Bool
 	// keys is nil without SetKeyWatcher.
 	keys *keyring.Watcher
 
@@ -59,7 +62,7 @@ type mapView struct {
 func OpenDirectory(dataDirectory string, self model.NodeID, gate *versiongate.Gate) (*Directory, error) {
 	d := &Directory{
 		Gate:          gate,
-		rootDirectory: filepath.Join(dataDirectory, "placement"),
+		rootDirectory: filepath.Join(dataDirectory, directoryName),
 		self:          self,
 		announced:     map[model.NodeID]plan.Identity{},
 	}
@@ -246,6 +249,6 @@ func (d *Directory) saveMap() error {
 	return nil
 }
 
-func (d *Directory) getCachePath() string { return filepath.Join(d.rootDirectory, "cached-map") }
+func (d *Directory) getCachePath() string { return filepath.Join(d.rootDirectory, cacheFileName) }
 
 func (d *Directory) getCheckpointPath() string { return filepath.Join(d.rootDirectory, "checkpoint") }

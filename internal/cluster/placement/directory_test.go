@@ -14,6 +14,7 @@ import (
 func openTestDirectory(t *testing.T, dataDirectory string, self model.NodeID) *Directory {
 	gate, err := versiongate.Open(dataDirectory, "test")
 	require.NoError(t, err)
+	require.NoError(t, gate.RaiseClusterVersion(model.MinClusterVersion))
 	directory, err := OpenDirectory(dataDirectory, self, gate)
 	require.NoError(t, err)
 	return directory

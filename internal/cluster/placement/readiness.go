@@ -18,7 +18,7 @@ func (s *Service) IsReady() bool {
 	if node == nil || node.Removed || s.isStopping.Load() || !s.hasSynced.Load() || s.isCutOff.Load() || s.hasUnwritableDisk(view) {
 		return false
 	}
-	if s.Directory.mayRefuseValidTokens() || s.Directory.MayRunBesideFirstRelease() {
+	if s.Directory.mayRefuseValidTokens() {
 		return false
 	}
 	if !s.isReady.Load() && s.haveReplicasRejoined(view) {

@@ -271,8 +271,6 @@ func (s *Service) handlePrepareReplica(ctx context.Context, request *replicaRequ
 	switch {
 	case s.isStopping.Load():
 		return nil, status.Errorf(status.Unavailable, "node %s is stopping", s.Identity.Name)
-	case s.Directory.MayRunBesideFirstRelease():
-		return nil, status.Errorf(status.Unavailable, "node %s waits until no node of cluster version 1 runs", s.Identity.Name)
 	case !slices.Contains(s.getMap().localShards, request.Shard):
 		return nil, status.Errorf(status.Conflict, "shard %d is not assigned to node %s", request.Shard, s.Identity.Name)
 	case request.WillLead && !s.hasAllExtents(request.Shard):

@@ -36,7 +36,6 @@ func startService(t *testing.T, name string, seeds ...string) *Service {
 			return receiver.OpenStateMachine()
 		},
 		GetReplicas: directory.GetReplicas, GetClusterVersion: directory.GetClusterVersion, OnLiveness: receiver.RecordLiveness,
-		IsLeadershipDisabled: directory.MayRunBesideFirstRelease,
 	})
 	require.NoError(t, err)
 	require.NoError(t, host.Start())

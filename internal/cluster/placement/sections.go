@@ -25,7 +25,7 @@ const (
 
 // countSections returns a power of two, so that most changes of membership keep the delegates.
 func (s *Service) countSections(view *mapView) model.NodeID {
-	if len(view.Nodes) <= sectionNodeCount || s.Directory.GetClusterVersion() < model.ClusterVersion3 {
+	if len(view.Nodes) <= sectionNodeCount {
 		return 1
 	}
 	return 1 << bits.Len(uint(len(view.Nodes)-1)/sectionNodeCount)

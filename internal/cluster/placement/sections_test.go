@@ -8,14 +8,10 @@ import (
 	"gitfleet/internal/model"
 )
 
-// Release 679e562 does not serve the methods of a delegate.
-func TestService_ListDelegates_boundsConnectionsFromClusterVersion3(t *testing.T) {
+func TestService_ListDelegates_boundsConnections(t *testing.T) {
 	m := createMap(1000)
 	s := &Service{Config: Config{Directory: openTestDirectory(t, t.TempDir(), m.Nodes[0].ID)}}
 	s.Directory.applyUpdate(m.GetChanges(0))
-	require.Empty(t, s.listDelegates(s.getMap(), m.Nodes[0].ID))
-
-	require.NoError(t, s.Directory.RaiseClusterVersion(model.ClusterVersion3))
 	callerCounts := map[model.NodeID]int{}
 	for _, node := range m.Nodes {
 		for _, delegate := range s.listDelegates(s.getMap(), node.ID) {

@@ -22,10 +22,7 @@ func (s *Service) runNodeRound(ctx context.Context) {
 	if s.stopIfDuplicate(ctx) {
 		return
 	}
-	err := s.checkPeerReleases(ctx)
-	if err == nil {
-		err = s.sendReport(ctx)
-	}
+	err := s.sendReport(ctx)
 	hasPeerAnswered, isCutOff := false, false
 	if err != nil {
 		slog.Debug("placement report failed", "error", err)

@@ -32,14 +32,14 @@ type Gate struct {
 	version atomic.Uint32
 }
 
-// Open records nodeName in a new data directory, and verifies the version and name in an existing
-// one. Another node's directory would bring that node's Raft votes with it. This release reads
-// version 1 but does not write it, so the resulting version is at least 2.
+// Open verifies the version and name in a data directory, and writes nothing. Another node's
+// directory would bring that node's Raft votes with it. The version of a new directory is 0, and the
+// first RaiseClusterVersion records nodeName.
 func Open(dataDirectory, nodeName string) (*Gate, error) {
 	gate := &Gate{path: filepath.Join(dataDirectory, "format.json"), nodeName: nodeName}
 	data, err := os.ReadFile(gate.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return gate, gate.storeVersion(model.ClusterVersion2)
+		return gate, nil
 	}
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func Open(dataDirectory, nodeName string) (*Gate, error) {
 		return nil, fmt.Errorf("data directory %s belongs to node %q, but --name is %q", dataDirectory, format.NodeName, nodeName)
 	}
 	gate.version.Store(uint32(format.Version))
-	return gate, gate.RaiseClusterVersion(model.ClusterVersion2)
+	return gate, nil
 }
 
 // GetClusterVersion implements model.Directory.

@@ -14,7 +14,7 @@ func TestGate_RaiseClusterVersion_isDurableAndMonotonic(t *testing.T) {
 	directory := t.TempDir()
 	gate, err := Open(directory, "n1")
 	require.NoError(t, err)
-	require.Equal(t, model.ClusterVersion2, gate.GetClusterVersion())
+	require.Zero(t, gate.GetClusterVersion())
 	require.NoError(t, gate.RaiseClusterVersion(model.ClusterVersion3))
 	require.NoError(t, gate.RaiseClusterVersion(model.ClusterVersion2))
 	require.Error(t, gate.RaiseClusterVersion(model.SupportedClusterVersion+1))
@@ -23,15 +23,15 @@ func TestGate_RaiseClusterVersion_isDurableAndMonotonic(t *testing.T) {
 	require.Equal(t, model.ClusterVersion3, gate.GetClusterVersion())
 }
 
-func TestOpen_storesVersion2InDirectoryOfVersion1(t *testing.T) {
+func TestOpen_leavesDirectoryOfEarlierVersionUnchanged(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "format.json")
 	require.NoError(t, os.WriteFile(path, []byte(`{"version":1,"node_name":"n1"}`), 0o600))
 	gate, err := Open(filepath.Dir(path), "n1")
 	require.NoError(t, err)
-	require.Equal(t, model.ClusterVersion2, gate.GetClusterVersion())
+	require.Equal(t, model.ClusterVersion1, gate.GetClusterVersion())
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.JSONEq(t, `{"version":2,"node_name":"n1"}`, string(content))
+	require.JSONEq(t, `{"version":1,"node_name":"n1"}`, string(content))
 }
 
 func TestOpen_refusesForeignDirectory(t *testing.T) {

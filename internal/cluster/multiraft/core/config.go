@@ -75,8 +75,6 @@ type Config struct {
 	MaxMessageBytes uint64
 	// BusyEntryCount entries in one tick make the node defer appends during the next; 0 means never.
 	BusyEntryCount int
-	// IsLeadershipDisabled, if not nil, reports whether the node must not campaign, even in a group that has no other candidate.
-	IsLeadershipDisabled func() bool
 }
 
 // Log is the log that all groups of a node share; see wal.Log. The driver syncs it in the

@@ -65,7 +65,7 @@ func (r *Replica) tickLeadership() {
 }
 
 func (r *Replica) canCampaign() bool {
-	isFallback := r.leader == 0 && r.node.now-r.election.leaderlessTick >= fallbackCampaignTicks && !r.node.isLogStalled() && !r.node.isLeadershipDisabled()
+	isFallback := r.leader == 0 && r.node.now-r.election.leaderlessTick >= fallbackCampaignTicks && !r.node.isLogStalled()
 	return (r.node.canLead() || isFallback) && r.log.commit-r.dispatched.Index <= maxCampaignBacklog &&
 		r.canVoteFor(r.log.getLast()) && r.isVoter()
 }

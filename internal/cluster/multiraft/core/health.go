@@ -40,11 +40,7 @@ func (n *Node) isHealthy() bool { return !n.isDeclaredUnhealthy && !n.isLogStall
 func (n *Node) isTransferringLeaderships() bool { return n.leadershipTransferTick != 0 }
 
 func (n *Node) canLead() bool {
-	return n.isHealthy() && !n.isTransferringLeaderships() && !n.hasNetworkFault() && !n.isLeadershipDisabled()
-}
-
-func (n *Node) isLeadershipDisabled() bool {
-	return n.config.IsLeadershipDisabled != nil && n.config.IsLeadershipDisabled()
+	return n.isHealthy() && !n.isTransferringLeaderships() && !n.hasNetworkFault()
 }
 
 // handleLivenessReport records that reporter hears silent, unless this node can dial reporter.

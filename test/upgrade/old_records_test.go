@@ -11,61 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
-func TestUpgrade_gatewayCompletesTheAnswersOfAReleasedOwner(t *testing.T) {
-	t.Parallel()
-	runForRollingReleases(t, func(t *testing.T, release string, version model.ClusterVersion) {
-		cluster := startClusterOfRelease(t, release)
-		cluster.WaitUntilBalanced()
-		d := newDataSet(t, cluster)
-		target := d.createRepository("team/compared", "sha1")
-		target.CommitFile("removed", []byte("a\nb\nc\n"))
-		base := target.CommitFile("text", []byte("1\n2\n"))
-		require.NoError(t, os.Remove(filepath.Join(target.Directory, "removed")))
-		target.RunGit("update-index", "--add", "--cacheinfo", "160000,"+base+",module")
-		target.RunGit("rm", "--cached", "removed")
-		target.CommitFile("binary", []byte{0})
-		target.CommitFile("text", []byte("1\n3\n4\n"))
-		d.pushRefs(target)
-		upgraded := cluster.Nodes[(cluster.GetOwner(target.Name).Index+1)%len(cluster.Nodes)]
-		installCurrentBinary(upgraded, testcluster.GetExecutable(t))
-		upgraded.Restart()
-		cluster.WaitUntilBalanced()
-		require.NotEqual(t, upgraded.ID, cluster.GetOwner(target.Name).ID)
-
-		var comparison api.Comparison
-		upgraded.Call(http.MethodGet, "/v1/repos/"+target.Name+"/compare?head=main&base="+base, nil, &comparison)
-		var lines []string
-		for _, file := range comparison.Files {
-			if file.Additions == nil {
-				lines = append(lines, "-\t-\t"+file.Path)
-			} else {
-				lines = append(lines, fmt.Sprintf("%d\t%d\t%s", *file.Additions, *file.Deletions, file.Path))
-			}
-		}
-		require.Equal(t, target.RunGit("diff", "--numstat", base, "main"), strings.Join(lines, "\n"))
-
-		// Only the nodes of a release that supports cluster version 3 serve the request counters.
-		expectedNodeCount := map[model.ClusterVersion]int{model.ClusterVersion2: 1, model.ClusterVersion3: len(cluster.Nodes)}[version]
-		testcluster.WaitUntil(t, func() error {
-			var traffic api.Traffic
-			upgraded.Call(http.MethodGet, "/v1/cluster/traffic", nil, &traffic)
-			if len(traffic.Nodes) != expectedNodeCount {
-				return fmt.Errorf("the traffic has %d nodes, expected %d", len(traffic.Nodes), expectedNodeCount)
-			}
-			return nil
-		})
-	})
-}
-
 func TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota(t *testing.T) {
 	t.Parallel()
-	runForRollingReleases(t, func(t *testing.T, release string, _ model.ClusterVersion) {
-		d := newDataSet(t, startClusterOfRelease(t, release))
+	runForReleases2And3(t, func(t *testing.T, release string) {
+		d := startSingleNode(t, release)
 		flattened := writeFlattenedChain(d, "team")
 		restartWithCurrentBinary(d)
 
@@ -81,8 +34,8 @@ func TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota(t *testing.T) {
 
 func TestUpgrade_repositoryWithAnOverlongRefCanBeFetched(t *testing.T) {
 	t.Parallel()
-	runForRollingReleases(t, func(t *testing.T, release string, _ model.ClusterVersion) {
-		d := newDataSet(t, startClusterOfRelease(t, release))
+	runForReleases2And3(t, func(t *testing.T, release string) {
+		d := startSingleNode(t, release)
 		target, overlongRef := d.createRepository("team/app", "sha1"), "refs/heads/"+strings.Repeat("x", 256)
 		commit := target.CommitFile("a", nil)
 		target.RunGit("push", d.node.GetRemote(target.Name), "main", "main:"+overlongRef)
@@ -112,7 +65,7 @@ func TestUpgrade_repositoryWithAnOverlongRefCanBeFetched(t *testing.T) {
 
 func TestUpgrade_inheritedTagsDoNotCountAgainstTheQuota(t *testing.T) {
 	t.Parallel()
-	d := newDataSet(t, startClusterOfRelease(t, testcluster.Version3Release))
+	d := startSingleNode(t, testcluster.Version3Release)
 	parent := d.createRepository("team/tagged", "sha1")
 	commit := parent.CommitFile("a", nil)
 	var packedRefs []byte
@@ -150,11 +103,15 @@ func TestUpgrade_inheritedTagsDoNotCountAgainstTheQuota(t *testing.T) {
 	require.ErrorContains(t, err, "quota exceeded")
 }
 
-func restartWithCurrentBinary(d *dataSet) {
-	d.cluster.KillAll()
-	for _, node := range d.cluster.Nodes {
-		installCurrentBinary(node, testcluster.GetExecutable(d.t))
+func startSingleNode(t *testing.T, release string) *dataSet {
+	return startRelease(t, release, testcluster.Options{NodeCount: 1})
+}
+
+func runForReleases2And3(t *testing.T, check func(t *testing.T, release string)) {
+	for _, release := range []string{testcluster.Version2Release, testcluster.Version3Release} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			check(t, release)
+		})
 	}
-	d.cluster.StartAll()
-	waitForSupportedVersion(d.cluster)
 }

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"testing"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,12 +20,6 @@ const markerCapability = "agent=gitfleet"
 
 // chainPushBytes is the size of each push of writeFlattenedChain.
 const chainPushBytes = 20_000
-
-func waitForVersion3OnEveryNode(t *testing.T, cluster *testcluster.Cluster) {
-	for _, node := range cluster.Nodes {
-		testcluster.WaitUntil(t, func() error { return node.TryCall(http.MethodGet, "/v1/namespaces/team", nil, nil) })
-	}
-}
 
 // tracePushAdvertisement returns the trace of a push that changes nothing.
 func (r *repository) tracePushAdvertisement(node *testcluster.Node) string {
@@ -160,43 +153,4 @@ func killAfterCheckpoint(d *dataSet) {
 		})
 	}
 	d.cluster.KillAll()
-}
-
-func TestUpgrade_ownerWritesVersion3FormatsOnlyAfterItsLastReleasedFollower(t *testing.T) {
-	t.Parallel()
-	d, owner := startSingleShardCluster(t, testcluster.LatestRelease)
-	writeRestrictedForks(d, "stored")
-	cluster, small, released := d.cluster, d.repositories["stored/small"], d.listOtherNodes(owner)[0]
-	d.node = owner
-	d.restartWithExecutable(testcluster.GetExecutable(t), d.listOtherNodes(released)...)
-
-	writeFlattenedChain(d, "stored")
-	writeSHA256(d, "stored")
-	require.NotContains(t, small.tracePushAdvertisement(d.node), markerCapability)
-	d.fetchShallow(small, d.pushCommit(small, smallPushBytes))
-	small.RunGit("branch", "--delete", "topic/101")
-	d.rewindMain(small)
-	for _, path := range []string{"/v1/repos/" + small.Name + "/gc", "/v1/backup/import-step"} {
-		response := d.node.Send(http.MethodPost, path, api.GarbageCollectionRequest{Prune: api.PruneNow})
-		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, path)
-		require.Contains(t, string(response.Body), "requires cluster version 3")
-	}
-	killAfterCheckpoint(d)
-	requireEqualCatalogRecords(t, cluster, "stored/")
-	for _, format := range listStoredFormats(t, cluster) {
-		require.NotContains(t, version3Formats, format)
-	}
-
-	installCurrentBinary(released, testcluster.GetExecutable(t))
-	cluster.StartAll()
-	cluster.WaitUntilBalanced()
-	waitForVersion3OnEveryNode(t, cluster)
-	for _, writeScenario := range []func(*dataSet, string){writeClonedTip, writeFirstRewind, writeImmediateCollection, writeRestoredBackup} {
-		writeScenario(d, "upgraded")
-	}
-	writeFlattenedChain(d, "upgraded")
-	d.verify(cluster.Nodes...)
-	killAfterCheckpoint(d)
-	requireEqualCatalogRecords(t, cluster, "upgraded/")
-	require.Subset(t, listStoredFormats(t, cluster), version3Formats)
 }
