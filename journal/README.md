@@ -100,6 +100,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Tokens](design/tokens.md)
 - [Transport between nodes and workers](design/transport.md)
 - [Work that the limiter charged too late or not at all](design/uncharged-work.md)
+- [Rolling upgrades only from the previous release](design/upgrade-policy.md)
 - [Delta cycles and the protocol version](design/valid-packs.md)
 - [Worker CPU in the main job](design/worker-cpu.md)
 - [Memory of workers and of a node](design/worker-memory.md)
