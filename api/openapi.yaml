@@ -384,6 +384,24 @@ paths:
           description: The events of a repository's feed, with repo and repo_id.
           content: { text/event-stream: {} }
         default: { $ref: "#/components/responses/Error" }
+  /v1/namespaces/{namespace}/object-search:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+    post:
+      operationId: searchObjects
+      summary: Find the live and restorable repositories that have one of the objects
+      description: It changes nothing. Each page searches up to limit names. Only the admin token finds the objects that are hidden from a fork.
+      parameters:
+        - { $ref: "#/components/parameters/Cursor" }
+        - { $ref: "#/components/parameters/Limit" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ObjectSearchRequest" } } }
+      responses:
+        "200":
+          description: One page, which may be empty although another follows.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ObjectSearchPage" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/namespaces/{namespace}:
     parameters:
       - { $ref: "#/components/parameters/Namespace" }
@@ -700,8 +718,21 @@ components:
         removed_objects: { type: integer, format: int64, description: Without the inherited objects that were only hidden. }
         removed_bytes: { type: integer, format: int64 }
         size_bytes: { type: integer, format: int64, description: The size of the repository's own packs afterwards. }
-        retaining_forks: { type: integer, description: "The forks at any depth whose snapshots have objects that this or an earlier collection removed, up to 20,000." }
-        retaining_fork_names: { type: array, items: { type: string }, description: "The first 1,000 of those that are not deleted, and that the token may list. Absent if there are none." }
+        retaining_forks: { type: integer, description: "An upper bound of the forks, at any depth, that have objects which this or an earlier collection removed. It includes every fork that may have a copy. 20,000 means that the count is incomplete." }
+        retaining_fork_names: { type: array, items: { type: string }, description: "The first 1,000 forks that keep a version of the repository with such objects on disk, are not deleted, and that the token may list. Absent if there are none. The object search finds the forks with copies." }
+    ObjectSearchRequest:
+      type: object
+      additionalProperties: false
+      required: [ids]
+      properties:
+        ids: { type: array, minItems: 1, maxItems: 1000, items: { type: string }, description: Full ids of objects of any type. }
+    ObjectSearchPage:
+      type: object
+      required: [holders, unsearched, next_cursor]
+      properties:
+        holders: { type: array, items: { type: string }, description: The names of the repositories that have at least one of the objects. }
+        unsearched: { type: array, items: { type: string }, description: "The names of the repositories that could not be searched, and so may have one." }
+        next_cursor: { type: string, nullable: true }
     RestoreRequest:
       type: object
       additionalProperties: false

@@ -27,7 +27,8 @@ func newRepoCommand() *cobra.Command {
 	return newGroupCommand("repo", "Manage, import, merge and read repositories",
 		newRepoCreateCommand(), newRepoForkCommand(), newRepoListCommand(), newRepoShowCommand(),
 		newRepoUpdateCommand(), newRepoDeleteCommand(), newRepoRestoreCommand(), newRepoUsageCommand(), newRepoImportCommand(),
-		newRepoGCCommand(), newRepoForksCommand(), newRepoMergeCommand(), newRepoDiffCommand(), newRepoFilesCommand(), newRepoSearchCommand())
+		newRepoGCCommand(), newRepoFindObjectsCommand(),
+		newRepoForksCommand(), newRepoMergeCommand(), newRepoDiffCommand(), newRepoFilesCommand(), newRepoSearchCommand())
 }
 
 func newRepoCreateCommand() *cobra.Command {

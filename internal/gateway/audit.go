@@ -17,7 +17,7 @@ import (
 // serveAuditedRoute logs every change that was or may have been applied, except the changes of refs,
 // which the feeds record. Unlike the log of failures, it has no rate limit.
 func (s *Server) serveAuditedRoute(c *call, route *route) error {
-	if route.method == http.MethodGet || route.permission == auth.Push {
+	if route.method == http.MethodGet || route.path == objectSearchPath || route.permission == auth.Push {
 		return s.serveRoute(c, route)
 	}
 	if s.config.IsLogBacklogged != nil && s.config.IsLogBacklogged() {

@@ -43,6 +43,7 @@ func (s *Server) listRoutes() []route {
 		{"GET", repositoryPath + "/placement", auth.Read, s.getPlacement, initial, catalogMetrics, ""},
 		{"GET", "/v1/namespaces/{namespace}", auth.List, s.getNamespaceUsage, content, catalogMetrics, ""},
 		{"GET", "/v1/namespaces/{namespace}/events", auth.List, s.streamNamespaceEvents, content, feedMetrics, "cursor"},
+		{"POST", objectSearchPath, auth.List, s.searchObjects, content, adminMetrics, "cursor limit"},
 		{"DELETE", "/v1/namespaces/{namespace}", auth.Manage, s.deleteNamespace, content, adminMetrics, "force purge"},
 
 		{"GET", repositoryPath + "/refs", auth.Read, s.relayJSON("/refs"), content, contentMetrics, "prefix cursor limit"},

@@ -118,6 +118,8 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 	switch request := request.(type) {
 	case *actorapi.ListRefsRequest:
 		chosen.key = request.Repo.GetFamilyKey()
+	case *actorapi.SearchRequest:
+		chosen.key = request.Repo.GetFamilyKey()
 	case *actorapi.ForkPointRequest:
 		chosen.key = request.Repo.GetFamilyKey()
 	case *actorapi.FetchRequest:

@@ -86,6 +86,7 @@ func Run() error {
 
 func registerActorMethods(mux *transport.Mux, host *actor.Host, runCall callRunner, threads *extraThreads) {
 	registerMethod(mux, runCall, actorapi.ListRefs, host.ListRefs)
+	registerMethod(mux, runCall, actorapi.SearchObjects, host.SearchObjects)
 	registerMethod(mux, runCall, actorapi.VerifyRefs, host.VerifyRefs)
 	registerMethod(mux, runCall, actorapi.Fetch, host.Fetch)
 	registerMethod(mux, runCall, actorapi.Prepare, host.Prepare)

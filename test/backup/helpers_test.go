@@ -38,8 +38,9 @@ type fixture struct {
 	seed      uint64
 }
 
-func startFixture(t *testing.T, shardCount int) *fixture {
-	f := &fixture{Cluster: testcluster.Start(t, testcluster.Options{ShardCount: shardCount}), t: t, directory: t.TempDir(), seed: uint64(shardCount) << 32}
+func startFixture(t *testing.T, shardCount int, flags ...string) *fixture {
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: shardCount, NodeFlags: flags})
+	f := &fixture{Cluster: cluster, t: t, directory: t.TempDir(), seed: uint64(shardCount) << 32}
 	f.admin = f.newClient(testcluster.Timeout)
 	var err error
 	f.store, err = objectstore.Open(f.directory, objectstore.S3Config{})

@@ -51,13 +51,20 @@ func (s *Service) listRepositories(ctx context.Context, host *multiraft.Host, ca
 
 func (l leader) readPage(call *shardapi.ListCall) (page shardapi.Repositories, err error) {
 	err = l.replica.ViewCatalog(func(c *catalog.Catalog) error {
-		for repository := range c.ListByLabels(call.Labels, call.Prefix, call.AfterName) {
-			page = append(page, repository)
-			if len(page) >= call.Limit {
-				break
-			}
-		}
+		page = listRecords(c, call)
 		return checkToken(c, call.Token)
 	})
 	return page, err
+}
+
+func listRecords(c *catalog.Catalog, call *shardapi.ListCall) (page shardapi.Repositories) {
+	if call.IncludesRestorable {
+		return c.ListWithRestorable(call.Prefix, call.AfterName, call.Limit)
+	}
+	for repository := range c.ListByLabels(call.Labels, call.Prefix, call.AfterName) {
+		if page = append(page, repository); len(page) >= call.Limit {
+			break
+		}
+	}
+	return page
 }

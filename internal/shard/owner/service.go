@@ -133,6 +133,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)
 	handleOnLeader(s, shardapi.IdempotencyRecord, leader.exchangeIdempotencyRecord)
 	handleOnLeader(s, shardapi.CollectGarbage, leader.serveCollectionOnce)
+	handleOnLeader(s, shardapi.SearchObjects, leader.searchObjects)
 	handleOnLeader(s, checkLayerMethod, leader.checkLayer)
 	handleOnLeader(s, describeAncestorMethod, leader.describeAncestor)
 	handleOnLeader(s, listFormerTargetsMethod, leader.listFormerTargets)

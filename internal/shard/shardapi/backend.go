@@ -25,6 +25,8 @@ type Backend interface {
 	Restore(ctx context.Context, target Target, ttlSeconds int64, idempotency *model.Idempotency) (*model.Repository, error)
 	List(ctx context.Context, request ListRequest) (*ListPage, error)
 	ListForks(ctx context.Context, call ListForksCall) (*ForkPage, error)
+	// SearchObjects takes names of any shards. It reports those of a shard that fails as unsearched.
+	SearchObjects(ctx context.Context, call ObjectSearchCall) ObjectSearchResult
 	GetUsage(ctx context.Context, namespace string, token model.TokenID) (Usage, error)
 
 	// Advertise lists the refs, unless protocolVersion is 2. With pushClient, which is nil for a fetch, it refuses a

@@ -134,6 +134,8 @@ type ListCall struct {
 	AfterName string
 	Labels    model.Labels `msg:",omitempty"`
 	Limit     int
+	// IncludesRestorable is that of ListRequest.
+	IncludesRestorable bool `msg:",omitempty"`
 }
 
 // Repositories is a list of records in name order.

@@ -16,6 +16,9 @@ type ListRequest struct {
 	Limit             int
 	// Labels lists the labels that each repository must have.
 	Labels model.Labels
+	// IncludesRestorable adds one record for each name that only restorable repositories have. It excludes Labels,
+	// and needs cluster version 5.
+	IncludesRestorable bool
 	// AllowsIncomplete makes an unavailable shard no error.
 	AllowsIncomplete bool
 }

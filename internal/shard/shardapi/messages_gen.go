@@ -2616,9 +2616,13 @@ func (z *IdempotencyRecordResponse) Msgsize() (s int) {
 func (z *ListCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
+	if z.IncludesRestorable == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
 
@@ -2657,6 +2661,11 @@ func (z *ListCall) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Limit"
 		o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 		o = msgp.AppendInt(o, z.Limit)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "IncludesRestorable"
+			o = append(o, 0xb2, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x61, 0x62, 0x6c, 0x65)
+			o = msgp.AppendBool(o, z.IncludesRestorable)
+		}
 	}
 	return
 }
@@ -2728,6 +2737,12 @@ func (z *ListCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Limit")
 				return
 			}
+		case "IncludesRestorable":
+			z.IncludesRestorable, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncludesRestorable")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2746,7 +2761,7 @@ func (z *ListCall) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 7 + z.Labels.Msgsize() + 6 + msgp.IntSize
+	s += 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 7 + z.Labels.Msgsize() + 6 + msgp.IntSize + 19 + msgp.BoolSize
 	return
 }
 
@@ -2958,9 +2973,9 @@ func (z *ListPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Token"
-	o = append(o, 0x86, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0x87, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o, err = z.Token.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Token")
@@ -2982,6 +2997,9 @@ func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Labels")
 		return
 	}
+	// string "IncludesRestorable"
+	o = append(o, 0xb2, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendBool(o, z.IncludesRestorable)
 	// string "AllowsIncomplete"
 	o = append(o, 0xb0, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x49, 0x6e, 0x63, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 	o = msgp.AppendBool(o, z.AllowsIncomplete)
@@ -3036,6 +3054,12 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Labels")
 				return
 			}
+		case "IncludesRestorable":
+			z.IncludesRestorable, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncludesRestorable")
+				return
+			}
 		case "AllowsIncomplete":
 			z.AllowsIncomplete, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3056,7 +3080,221 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRequest) Msgsize() (s int) {
-	s = 1 + 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 6 + msgp.IntSize + 7 + z.Labels.Msgsize() + 17 + msgp.BoolSize
+	s = 1 + 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 6 + msgp.IntSize + 7 + z.Labels.Msgsize() + 19 + msgp.BoolSize + 17 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ObjectSearchCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Names"
+	o = append(o, 0x83, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
+	for za0001 := range z.Names {
+		o = msgp.AppendString(o, z.Names[za0001])
+	}
+	// string "IDs"
+	o = append(o, 0xa3, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
+	for za0002 := range z.IDs {
+		o, err = z.IDs[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs", za0002)
+			return
+		}
+	}
+	// string "IncludesHidden"
+	o = append(o, 0xae, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73, 0x48, 0x69, 0x64, 0x64, 0x65, 0x6e)
+	o = msgp.AppendBool(o, z.IncludesHidden)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ObjectSearchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Names":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names")
+				return
+			}
+			if cap(z.Names) >= int(zb0002) {
+				z.Names = (z.Names)[:zb0002]
+			} else {
+				z.Names = make([]string, zb0002)
+			}
+			for za0001 := range z.Names {
+				z.Names[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Names", za0001)
+					return
+				}
+			}
+		case "IDs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IDs")
+				return
+			}
+			if cap(z.IDs) >= int(zb0003) {
+				z.IDs = (z.IDs)[:zb0003]
+			} else {
+				z.IDs = make([]object.ID, zb0003)
+			}
+			for za0002 := range z.IDs {
+				bts, err = z.IDs[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IDs", za0002)
+					return
+				}
+			}
+		case "IncludesHidden":
+			z.IncludesHidden, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncludesHidden")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ObjectSearchCall) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Names {
+		s += msgp.StringPrefixSize + len(z.Names[za0001])
+	}
+	s += 4 + msgp.ArrayHeaderSize
+	for za0002 := range z.IDs {
+		s += z.IDs[za0002].Msgsize()
+	}
+	s += 15 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ObjectSearchResult) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Holders"
+	o = append(o, 0x82, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+	for za0001 := range z.Holders {
+		o = msgp.AppendString(o, z.Holders[za0001])
+	}
+	// string "Unsearched"
+	o = append(o, 0xaa, 0x55, 0x6e, 0x73, 0x65, 0x61, 0x72, 0x63, 0x68, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsearched)))
+	for za0002 := range z.Unsearched {
+		o = msgp.AppendString(o, z.Unsearched[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ObjectSearchResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Holders":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holders")
+				return
+			}
+			if cap(z.Holders) >= int(zb0002) {
+				z.Holders = (z.Holders)[:zb0002]
+			} else {
+				z.Holders = make([]string, zb0002)
+			}
+			for za0001 := range z.Holders {
+				z.Holders[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Holders", za0001)
+					return
+				}
+			}
+		case "Unsearched":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsearched")
+				return
+			}
+			if cap(z.Unsearched) >= int(zb0003) {
+				z.Unsearched = (z.Unsearched)[:zb0003]
+			} else {
+				z.Unsearched = make([]string, zb0003)
+			}
+			for za0002 := range z.Unsearched {
+				z.Unsearched[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unsearched", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ObjectSearchResult) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Holders {
+		s += msgp.StringPrefixSize + len(z.Holders[za0001])
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0002 := range z.Unsearched {
+		s += msgp.StringPrefixSize + len(z.Unsearched[za0002])
+	}
 	return
 }
 

@@ -38,6 +38,15 @@ type ListRefsRequest struct {
 	IncludesHidden bool `msg:",omitempty"`
 }
 
+// SearchRequest asks whether a repository in the state Repo serves one of IDs, which may have any object format.
+type SearchRequest struct {
+	Repo model.RepoState
+	IDs  []object.ID
+}
+
+// SearchResponse answers a SearchRequest.
+type SearchResponse struct{ IsFound bool }
+
 // FetchRequest is one inflated git-upload-pack request body.
 type FetchRequest struct {
 	Repo       model.RepoState

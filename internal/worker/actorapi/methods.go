@@ -31,6 +31,8 @@ var (
 	ListFormerTargets = transport.NewMethod[EventsRequest, model.TargetList](159).WithTimeout(transport.WorkTimeout)
 	// BuildDerived computes the result of Derive.
 	BuildDerived = transport.NewMethod[DeriveRequest, DeriveResponse](69)
+	// SearchObjects looks up ids in the pack indexes of a state.
+	SearchObjects = transport.NewMethod[SearchRequest, SearchResponse](157).WithTimeout(transport.WorkTimeout)
 	// VerifyRefs fails with status.Invalid if a ref of the repository's own layer names an object that no layer has.
 	VerifyRefs = transport.NewMethod[ListRefsRequest, Empty](235).WithTimeout(transport.WorkTimeout)
 	// VerifyDatabase fails with status.Corrupt unless the database is intact and at Seq or later.

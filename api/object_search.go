@@ -1,0 +1,20 @@
+package api
+
+// MaxSearchedIDs bounds ObjectSearchRequest.IDs.
+const MaxSearchedIDs = 1000
+
+// ObjectSearchRequest is the body of POST NAMESPACE/object-search.
+type ObjectSearchRequest struct {
+	// IDs lists full object ids of any type and object format.
+	IDs []string `json:"ids"`
+}
+
+// ObjectSearchPage is the response of POST NAMESPACE/object-search. A name stands for the live repository and
+// for the restorable ones that had it. Both lists are sorted, and can be empty although another page follows.
+type ObjectSearchPage struct {
+	// Holders names the repositories that have at least one of the objects.
+	Holders []string `json:"holders"`
+	// Unsearched names the repositories that could not be searched, and so may have one.
+	Unsearched []string   `json:"unsearched"`
+	NextCursor NullString `json:"next_cursor"`
+}

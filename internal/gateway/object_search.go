@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"gitfleet/api"
+	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+)
+
+// objectSearchPath is the only route that uses POST and changes nothing.
+const objectSearchPath = "/v1/namespaces/{namespace}/object-search"
+
+// searchObjects searches one page of the names of a namespace.
+func (s *Server) searchObjects(c *call) error {
+	var input api.ObjectSearchRequest
+	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
+		return err
+	}
+	ids, idError := parseSearchedIDs(input.IDs)
+	limit, limitError := api.ParseLimit(c.query.Get("limit"))
+	if err := cmp.Or(idError, markInvalid(limitError)); err != nil {
+		return err
+	}
+	prefix, cursor := c.subject+"/", c.query.Get("cursor")
+	afterName, isKnownVersion := strings.CutPrefix(cursor, api.CursorPrefix)
+	if cursor != "" && (!isKnownVersion || api.ValidateName(afterName) != nil || !strings.HasPrefix(afterName, prefix)) {
+		return status.Errorf(status.Invalid, "cursor %.220q is not a next_cursor of this endpoint", cursor)
+	}
+	if s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
+		return status.Errorf(status.Unavailable, "the object search requires cluster version 5; finish upgrading every node")
+	}
+	listed, err := s.backend.List(c.ctx, shardapi.ListRequest{
+		Token: c.claims.ID, Prefix: prefix, AfterName: afterName, Limit: limit + 1, IncludesRestorable: true,
+	})
+	if err != nil {
+		return err
+	}
+	search := shardapi.ObjectSearchCall{IDs: ids, IncludesHidden: c.claims.CheckPermission(auth.Administer) == nil}
+	for _, record := range listed.Repositories {
+		search.Names = append(search.Names, record.Name)
+	}
+	page := api.ObjectSearchPage{Holders: []string{}, Unsearched: []string{}}
+	if len(search.Names) > limit {
+		search.Names = search.Names[:limit]
+		page.NextCursor = api.NullString(api.CursorPrefix + search.Names[limit-1])
+	}
+	result := s.backend.SearchObjects(c.ctx, search)
+	page.Holders = append(page.Holders, result.Holders...)
+	page.Unsearched = append(page.Unsearched, result.Unsearched...)
+	return c.sendJSON(http.StatusOK, page)
+}
+
+func parseSearchedIDs(texts []string) (ids []object.ID, err error) {
+	if len(texts) == 0 || len(texts) > api.MaxSearchedIDs {
+		return nil, status.Errorf(status.Invalid, "ids has %d elements: expected 1 to %d", len(texts), api.MaxSearchedIDs)
+	}
+	for index, text := range texts {
+		format := object.SHA1
+		if len(text) == 2*object.SHA256.Size() {
+			format = object.SHA256
+		}
+		id, err := format.ParseID([]byte(text))
+		if err != nil {
+			return nil, status.Errorf(status.Invalid, "ids[%d] is %.80q: expected 40 or 64 hexadecimal digits", index, text)
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}

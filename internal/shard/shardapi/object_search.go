@@ -1,0 +1,27 @@
+package shardapi
+
+import (
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+)
+
+// SearchObjects searches repositories of one shard. It changes nothing, and needs cluster version 5.
+var SearchObjects = transport.NewMethod[ObjectSearchCall, ObjectSearchResult](156).WithTimeout(transport.ShortTimeout)
+
+// ObjectSearchCall asks which of the live and restorable repositories with Names have one of IDs.
+type ObjectSearchCall struct {
+	// Names are in one namespace.
+	Names []string
+	IDs   []object.ID
+	// IncludesHidden also finds the objects that a restricted fork inherits but does not serve.
+	IncludesHidden bool
+}
+
+// FindShard implements Routable.
+func (c *ObjectSearchCall) FindShard(shardCount int) model.ShardID {
+	return model.FindShard(c.Names[0], shardCount)
+}
+
+// ObjectSearchResult has the lists of api.ObjectSearchPage. No name is in both.
+type ObjectSearchResult struct{ Holders, Unsearched []string }
