@@ -20,9 +20,10 @@ type GarbageCollection struct {
 	RemovedBytes   int64 `json:"removed_bytes"`
 	// SizeBytes is Repository.SizeBytes afterwards.
 	SizeBytes int64 `json:"size_bytes"`
-	// RetainingForks counts the forks, and their forks at any depth, whose snapshots have objects that this
-	// or an earlier collection removed, up to 20,000. A deleted fork counts for as long as it can be restored.
+	// RetainingForks is an upper bound of the forks, at any depth, that have objects which this or an earlier collection
+	// removed. It includes every live or restorable fork that may have a copy. 20,000 means that it is incomplete.
 	RetainingForks int `json:"retaining_forks"`
-	// RetainingForkNames has the first 1,000 of those that are not deleted, and that the token may list.
+	// RetainingForkNames has the first 1,000 live forks that keep a version with such objects on disk, and that the
+	// token may list. The object search finds the forks with copies.
 	RetainingForkNames []string `json:"retaining_fork_names,omitempty"`
 }

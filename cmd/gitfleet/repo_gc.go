@@ -20,7 +20,7 @@ func newRepoGCCommand() *cobra.Command {
 		return s.printResult(result, func(table io.Writer) {
 			fmt.Fprintf(table, "removed\t%d objects, %s\n", result.RemovedObjects, humanize.IBytes(uint64(result.RemovedBytes)))
 			fmt.Fprintf(table, "size\t%s\n", humanize.IBytes(uint64(result.SizeBytes)))
-			fmt.Fprintf(table, "forks with removed objects\t%d\n", result.RetainingForks)
+			fmt.Fprintf(table, "forks that may have removed objects\t%d\n", result.RetainingForks)
 			for _, fork := range result.RetainingForkNames {
 				fmt.Fprintf(table, "\t%s\n", fork)
 			}

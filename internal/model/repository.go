@@ -142,7 +142,7 @@ type Repository struct {
 	HasSeparateRefCredit bool `msg:"SR,omitempty"`
 	// CopiedTargets is the union of those of each Change. A restore sets its RestoredAt from cluster version 4.
 	CopiedTargets *TargetList `msg:"CT,omitempty"`
-	// RemovedIDs has up to MaxRemovedIDs of those of each CollectionChange that was immediate or found forks.
+	// RemovedIDs has up to MaxRemovedIDs of CollectionChange.RemovedIDs. Only the replay of old log entries uses it.
 	RemovedIDs []object.ID `msg:"RI,omitempty"`
 	// CopySources is set only in a backup. It lists the live ancestors that the fork pins, itself or through deleted ones, besides its parent.
 	CopySources []CopySource `msg:"CS,omitempty"`
@@ -229,7 +229,7 @@ type CollectionChange struct {
 	InheritedBytes int64 `msg:"y"`
 	// IsImmediate makes each replica erase its log, which may have the objects.
 	IsImmediate bool `msg:"n,omitempty"`
-	// RemovedIDs, from cluster version 4, is a sample of the objects, which identifies the forks that have copies.
+	// RemovedIDs is a sample of the objects. Only release 06eae7c wrote it.
 	RemovedIDs []object.ID `msg:"r,omitempty"`
 }
 

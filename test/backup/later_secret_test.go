@@ -45,7 +45,7 @@ func TestRestore_pinsNoLaterVersionOfARootThatWasEmpty(t *testing.T) {
 	f.pushFile(tree, "team/root", inlineBytes)
 	tree.RunGit("push", f.getRemote("team/grandchild"), "HEAD:refs/heads/copy")
 	tree.RunGit("push", "--force", f.getRemote("team/root"), "HEAD~:main")
-	require.Equal(t, []string{"team/grandchild"}, f.pruneNow("team/root").RetainingForkNames, "the prune must still find a pushed copy")
+	require.Equal(t, 1, f.pruneNow("team/root").RetainingForks, "the prune must still count a pushed copy")
 }
 
 func TestRestore_knownIssuePinsALaterVersionOfACopiedRoot(t *testing.T) {

@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -83,4 +86,27 @@ func TestSearchObjects_findsLiveRestorableAndHiddenCopies(t *testing.T) {
 	for _, ids := range [][]string{{}, {secretBlob[:39]}, {strings.Repeat("g", 40)}, slices.Repeat(valid.IDs, api.MaxSearchedIDs+1)} {
 		require.Equal(t, http.StatusBadRequest, reader.Send(http.MethodPost, path, api.ObjectSearchRequest{IDs: ids}).StatusCode)
 	}
+}
+
+func TestSearchObjects_namesTheRepositoriesWhosePackIndexIsLost(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	for index := range 3000 { // The index of the pack is then a file too.
+		require.NoError(t, os.WriteFile(filepath.Join(tree.Directory, fmt.Sprint(index)), fmt.Append(nil, index), 0o600))
+	}
+	tree.RunGit("add", ".")
+	commit := f.pushFile(tree, "team/base", fileBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/fork"})
+	f.Nodes[0].CreateRepository("team/empty")
+	f.KillAll()
+	for _, node := range f.Nodes {
+		for _, subdirectory := range []string{"blobs", "cache"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, subdirectory)))
+		}
+	}
+	f.StartAll()
+	result, err := f.admin.SearchObjects(t.Context(), "team", []string{commit})
+	require.NoError(t, err)
+	require.Equal(t, &api.ObjectSearchPage{Holders: []string{}, Unsearched: []string{"team/base", "team/fork"}}, result)
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -136,7 +137,7 @@ func TestRestore_doesNotCountAForkThatPrecededThePrunedCommit(t *testing.T) {
 	require.Equal(t, []string{"copy/retaining"}, f.pruneNow("copy/base").RetainingForkNames)
 }
 
-func TestPrune_namesTheForksOfACopiedMerge(t *testing.T) {
+func TestPrune_countsTheForksOfACopiedMerge(t *testing.T) {
 	t.Parallel()
 	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
 	f.Nodes[0].CreateRepository("team/base")
@@ -147,21 +148,24 @@ func TestPrune_namesTheForksOfACopiedMerge(t *testing.T) {
 	}
 	f.forkRepository("team/child", api.ForkRequest{Name: "team/before-merge"})
 	secretCommit := f.pushFile(tree, "team/base", inlineBytes)
+	secretBlob := strings.TrimSpace(tree.RunGit("rev-parse", fmt.Sprint("HEAD:file-", f.seed)))
 	f.mergeMain("team/child", "team/base", api.StrategyMerge)
 	f.mergeMain("team/squashed", "team/child", api.StrategySquash)
 	f.forkRepository("team/child", api.ForkRequest{Name: "team/grandchild"})
 	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
-	require.Equal(t, []string{"team/child", "team/grandchild", "team/squashed"}, f.pruneNow("team/base").RetainingForkNames)
-	require.True(t, f.isCommitReadable("team/grandchild", secretCommit))
+	result := f.pruneNow("team/base")
+	require.Equal(t, 4, result.RetainingForks, "a fork with packs of its own, or of another fork, was not searched")
+	require.Empty(t, result.RetainingForkNames, "no fork pins the secret, and a user may purge the named ones")
+	require.Equal(t, []string{"team/child", "team/grandchild", "team/squashed"}, f.listHolders("team", secretCommit, secretBlob))
 
 	f.createBackup(f.admin)
 	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"}).Failures)
-	require.Equal(t, []string{"copy/child", "copy/grandchild", "copy/squashed"}, f.pruneNow("copy/base").RetainingForkNames)
-	tree.RunGit("push", f.getRemote("copy/base"), secretCommit+":main")
-	require.Zero(t, f.pruneNow("copy/base").RetainingForks, "the objects were pushed again")
+	require.Equal(t, 4, f.pruneNow("copy/base").RetainingForks)
+	require.Equal(t, []string{"copy/child", "copy/grandchild", "copy/squashed"}, f.listHolders("copy", secretCommit, secretBlob))
 
 	require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/child"))
-	require.Equal(t, []string{"team/grandchild", "team/squashed"}, f.pruneNow("team/base").RetainingForkNames)
+	require.Equal(t, 3, f.pruneNow("team/base").RetainingForks)
+	require.Equal(t, []string{"team/grandchild", "team/squashed"}, f.listHolders("team", secretCommit, secretBlob))
 }
 
 func (f *fixture) mergeMain(target, source, strategy string) {
@@ -173,120 +177,39 @@ func (f *fixture) mergeMain(target, source, strategy string) {
 	require.NoError(f.t, err)
 }
 
-func TestPrune_namesTheCopyOfAnEarlierPruneAfterALargeOne(t *testing.T) {
+// The copied file is one of many that the prune removes, and the count has to outlast later prunes.
+func TestPrune_countsEveryForkThatMayHaveACopy(t *testing.T) {
 	t.Parallel()
 	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
 	f.Nodes[0].CreateRepository("team/base")
 	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
-	f.forkRepository("team/base", api.ForkRequest{Name: "team/child"})
-	rewindAndPrune := func() []string {
-		tree.RunGit("reset", "--hard", firstCommit)
-		tree.RunGit("push", "--force", f.getRemote("team/base"), "HEAD:main")
-		return f.pruneNow("team/base").RetainingForkNames
+	for _, name := range []string{"team/child", "other/child", "team/unwritten"} {
+		f.forkRepository("team/base", api.ForkRequest{Name: name})
 	}
-	f.pushFile(tree, "team/base", inlineBytes)
-	f.mergeMain("team/child", "team/base", api.StrategyMerge)
-	require.Equal(t, []string{"team/child"}, rewindAndPrune())
-	for range 2 {
-		f.pushFullSample(tree, "team/base")
-		require.Equal(t, []string{"team/child"}, rewindAndPrune())
-	}
-}
-
-func TestPrune_keepsTheSampleOfAForkThatANamespaceTokenCannotSearch(t *testing.T) {
-	t.Parallel()
-	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
-	f.Nodes[0].CreateRepository("team/base")
-	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
-	f.forkRepository("team/base", api.ForkRequest{Name: "other/child"})
-	token, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
-	require.NoError(t, err)
-	for _, hasCopy := range []bool{false, true, false, false} {
-		if hasCopy {
-			tree.RunGit("push", f.getRemote("other/child"), f.pushFile(tree, "team/base", inlineBytes)+":main")
-		} else {
-			f.pushFullSample(tree, "team/base")
-		}
-		tree.RunGit("reset", "--hard", firstCommit)
-		tree.RunGit("push", "--force", f.getRemote("team/base"), "HEAD:main")
-		var result api.GarbageCollection
-		f.Nodes[0].WithToken(token.Token).Call(http.MethodPost, "/v1/repos/team/base/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, &result)
-		require.Positive(t, result.RemovedObjects)
-		require.Zero(t, result.RetainingForks)
-	}
-	require.Equal(t, []string{"other/child"}, f.pruneNow("team/base").RetainingForkNames)
-}
-
-func TestPrune_samplesItsOwnObjectsDespiteAnUnwrittenForkInAnotherNamespace(t *testing.T) {
-	t.Parallel()
-	for _, isWritten := range []bool{false, true} {
-		f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
-		f.Nodes[0].CreateRepository("team/base")
-		firstCommit := f.pushFile(tree, "team/base", inlineBytes)
-		f.forkRepository("team/base", api.ForkRequest{Name: "team/child"})
-		f.forkRepository("team/base", api.ForkRequest{Name: "other/child"})
-		if isWritten {
-			f.pushFile(tree, "other/child", inlineBytes)
-			tree.RunGit("reset", "--hard", firstCommit)
-		}
-		token, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
-		require.NoError(t, err)
-		var result api.GarbageCollection
-		pruneNewCommits := func() {
-			tree.RunGit("reset", "--hard", firstCommit)
-			tree.RunGit("push", "--force", f.getRemote("team/base"), "HEAD:main")
-			f.Nodes[0].WithToken(token.Token).Call(http.MethodPost, "/v1/repos/team/base/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, &result)
-		}
-		f.pushFullSample(tree, "team/base")
-		pruneNewCommits()
-
-		// The copied file follows half a sample of other files.
-		for index := range model.MaxRemovedIDs / 2 {
-			require.NoError(t, os.WriteFile(filepath.Join(tree.Directory, fmt.Sprint("later-", index)), fmt.Append(nil, "later", index), 0o600))
-		}
-		tree.RunGit("add", ".")
-		f.pushFile(tree, "team/base", inlineBytes)
-		for _, name := range []string{"team/base", "team/child"} {
-			tree.CommitFile("secret", []byte("secret"))
-			tree.RunGit("push", f.getRemote(name), "HEAD:main")
-			tree.RunGit("reset", "--hard", firstCommit)
-		}
-		pruneNewCommits()
-		checkCount := func(t require.TestingT) { require.EqualValues(t, 1, result.RetainingForks) }
-		if isWritten {
-			knownbug.ExpectFailure(t, "a prune that cannot search a written fork samples only 128 of its own objects", checkCount)
-		} else {
-			checkCount(t)
-		}
-	}
-}
-
-// pushFullSample pushes as many files as model.Repository.RemovedIDs holds.
-func (f *fixture) pushFullSample(tree *testcluster.WorkTree, name string) {
-	for index := range model.MaxRemovedIDs {
-		require.NoError(f.t, os.WriteFile(filepath.Join(tree.Directory, fmt.Sprint("added-", index)), fmt.Append(nil, index), 0o600))
+	f.forkRepository("team/unwritten", api.ForkRequest{Name: "team/restricted", Commit: firstCommit})
+	for index := range 300 {
+		require.NoError(t, os.WriteFile(filepath.Join(tree.Directory, fmt.Sprint("added-", index)), fmt.Append(nil, index), 0o600))
 	}
 	tree.RunGit("add", ".")
-	f.pushFile(tree, name, inlineBytes)
-}
-
-func TestPrune_knownIssueOmitsACopyOfObjectsOutsideTheSample(t *testing.T) {
-	t.Parallel()
-	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
-	f.Nodes[0].CreateRepository("team/base")
-	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
-	f.forkRepository("team/base", api.ForkRequest{Name: "team/child"})
-	f.pushFullSample(tree, "team/base")
-	for _, name := range []string{"team/base", "team/child"} {
+	for _, name := range []string{"team/base", "team/child", "other/child"} {
 		tree.CommitFile("secret", []byte("secret"))
 		tree.RunGit("push", f.getRemote(name), "HEAD:main")
 		tree.RunGit("reset", "--hard", firstCommit)
 	}
-	tree.RunGit("push", "--force", f.getRemote("team/base"), "HEAD:main")
-	names := f.pruneNow("team/base").RetainingForkNames
-	knownbug.ExpectFailure(t, "retaining_forks omits a fork whose copies are outside the sample of removed objects", func(t require.TestingT) {
-		require.Equal(t, []string{"team/child"}, names)
-	})
+	require.Zero(t, f.pruneNow("team/base").RetainingForks, "nothing was removed yet")
+	token, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
+	require.NoError(t, err)
+	for range 2 {
+		tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+		var result api.GarbageCollection
+		f.Nodes[0].WithToken(token.Token).Call(http.MethodPost, "/v1/repos/team/base/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, &result)
+		require.Equal(t, 2, result.RetainingForks)
+		f.pushFile(tree, "team/base", inlineBytes)
+	}
+	for _, name := range []string{"team/child", "other/child"} {
+		require.NoError(t, f.admin.PurgeRepository(t.Context(), name))
+	}
+	f.waitForNoRetainingFork("team/base")
 }
 
 const lastDepth = actorapi.MaxAncestors + 2
@@ -335,47 +258,20 @@ func TestPrune_revealsNoContentOfAnotherNamespace(t *testing.T) {
 	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
 	f.pruneNow("team/base")
 	f.forkRepository("team/base", api.ForkRequest{Name: "other/later"})
-	tree.RunGit("push", f.getRemote("other/later"), secretCommit+":main")
-	require.Equal(t, []string{"other/later"}, f.pruneNow("team/base").RetainingForkNames)
-	token, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
-	require.NoError(t, err)
-	var result api.GarbageCollection
-	f.Nodes[0].WithToken(token.Token).Call(http.MethodPost, "/v1/repos/team/base/gc", nil, &result)
-	require.Zero(t, result.RetainingForks)
+	f.commitFile("other/later", inlineBytes)
+	withoutCopy := f.pruneNow("team/base")
+	tree.RunGit("push", f.getRemote("other/later"), secretCommit+":refs/heads/copy")
+	require.Equal(t, withoutCopy, f.pruneNow("team/base"))
+	require.Empty(t, f.listHolders("team", secretCommit))
 
 	f.forkRepository("other/later", api.ForkRequest{Name: "other/restricted", Commit: firstCommit})
 	require.NoError(t, f.admin.PurgeRepository(t.Context(), "other/later"))
-	require.Equal(t, []string{"other/restricted"}, f.pruneNow("team/base").RetainingForkNames)
+	require.Equal(t, 1, f.pruneNow("team/base").RetainingForks)
+	require.Equal(t, []string{"other/restricted"}, f.listHolders("other", secretCommit))
+	require.Empty(t, searchInPages(t, f.newNamespaceClient("other"), "other", "10", secretCommit))
 }
 
-func TestPrune_namesAHiddenCopyOnlyToTheAdminToken(t *testing.T) {
-	t.Parallel()
-	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
-	f.Nodes[0].CreateRepository("team/root")
-	firstCommit, secretCommit := f.pushFile(tree, "team/root", inlineBytes), f.pushFile(tree, "team/root", inlineBytes)
-	f.forkRepository("team/root", api.ForkRequest{Name: "team/base"})
-	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
-	f.pruneNow("team/base")
-	f.forkRepository("team/base", api.ForkRequest{Name: "team/later"})
-	f.pushFile(testcluster.CloneWorkTree(t, f.getRemote("team/later")), "team/later", inlineBytes)
-	require.False(t, f.isCommitReadable("team/later", secretCommit))
-	require.Zero(t, f.pruneNow("team/base").RetainingForks, "team/later inherits only what team/base has hidden")
-
-	tree.RunGit("reset", "--hard", firstCommit)
-	copiedCommit := f.pushFile(tree, "team/base", inlineBytes)
-	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
-	f.pruneNow("team/base")
-	tree.RunGit("push", f.getRemote("team/later"), copiedCommit+":refs/heads/copy")
-	f.forkRepository("team/later", api.ForkRequest{Name: "team/restricted", Commit: firstCommit})
-	require.Equal(t, []string{"team/later", "team/restricted"}, f.pruneNow("team/base").RetainingForkNames)
-	token, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
-	require.NoError(t, err)
-	var result api.GarbageCollection
-	f.Nodes[0].WithToken(token.Token).Call(http.MethodPost, "/v1/repos/team/base/gc", nil, &result)
-	require.Equal(t, []string{"team/later"}, result.RetainingForkNames)
-}
-
-func TestRestore_knownIssueOmitsAFlattenedDescendantInABackupOfAnEarlierRelease(t *testing.T) {
+func TestRestore_countsAFlattenedDescendantInABackupOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
 	commits := f.createChainWithDeletedForks(tree)
@@ -388,11 +284,8 @@ func TestRestore_knownIssueOmitsAFlattenedDescendantInABackupOfAnEarlierRelease(
 	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"}).Failures)
 	pruned, descendant := getLevelName("copy", 1), getLevelName("copy", lastDepth)
 	tree.RunGit("push", "--force", f.getRemote(pruned), commits[0]+":main")
-	names := f.pruneNow(pruned).RetainingForkNames
-	require.True(t, f.isCommitReadable(descendant, commits[1]))
-	knownbug.ExpectFailure(t, "a backup from before cluster version 4 does not link a flattened fork to its live ancestor", func(t require.TestingT) {
-		require.Equal(t, []string{descendant}, names)
-	})
+	require.Equal(t, 1, f.pruneNow(pruned).RetainingForks)
+	require.Equal(t, []string{descendant}, f.listHolders("copy", commits[1]))
 }
 
 func TestRestore_namesAGrandchildWithACopyOfItsLiveRoot(t *testing.T) {

@@ -136,8 +136,9 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 		return nil, err
 	}
 	if call.Repository != nil {
+		call.Repository.RemovedIDs = nil
 		if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
-			call.Repository.State.Collected.Gaps, call.Repository.RemovedIDs = nil, nil
+			call.Repository.State.Collected.Gaps = nil
 		}
 		if err := l.pinImportedLineage(ctx, call); err != nil {
 			return nil, err

@@ -49,6 +49,13 @@ func (l leader) walkPins(fork model.RepoID, released []model.RepoID) (pins pinGr
 			return nil, nil, err
 		}
 		pins[key] = state.PinnedSeqs
+		isRestoredFork := state.Phase == model.Deleted && state.CreatedAt == 0 && len(state.PinnedRepos) > 0
+		if isRestoredFork || isUnknownAncestorID(key.Parent) { // Its own ancestors may be unknown.
+			unknown := catalog.PinClaim{Key: catalog.PinKey{Parent: getUnknownAncestorID(fork.Shard()), Fork: fork}}
+			if _, err := l.propose(&catalog.Command{RecordPins: []catalog.PinClaim{unknown}}); err != nil {
+				return nil, nil, err
+			}
+		}
 		if state.Phase == model.Deleted && len(state.PinnedSeqs) > 0 {
 			for _, pinned := range state.PinnedRepos {
 				queue = append(queue, catalog.PinKey{Parent: pinned, Fork: key.Parent})

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
@@ -117,10 +116,10 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	if call.IsImmediate && !collected.State.Collected.IsZero() {
 		l.service.config.Chunks.RequestEarlyExpiry()
 	}
-	forks, err := l.findRetainingForks(ctx, collected, call.Target.TokenID.IsZero())
+	forkCount, forkNames, err := l.findRetainingForks(ctx, collected)
 	return &shardapi.CollectResponse{
 		RemovedObjectCount: max(before.ObjectCount+removed.RemovedObjectCount, after.ObjectCount), RemovedBytes: max(before.Bytes+removed.RemovedBytes, after.Bytes),
-		SizeBytes: collected.SizeBytes, RetainingForkCount: forks.ReadableCount, RetainingForkNames: forks.LiveNames,
+		SizeBytes: collected.SizeBytes, RetainingForkCount: forkCount, RetainingForkNames: forkNames,
 	}, err
 }
 
@@ -158,13 +157,6 @@ func (l leader) collectGarbage(ctx context.Context, id model.RepoID, isImmediate
 // attemptCollection returns nil if the result was outdated when it was to be committed.
 func (l leader) attemptCollection(id model.RepoID, isImmediate bool, requester *shardapi.CollectCall, running *runningCollection) (*actorapi.StageResponse, error) {
 	running.minOrdinal.Store(nil)
-	var copiedIDs []object.ID
-	if isImmediate && requester != nil { // Only an immediate collection displaces model.Repository.RemovedIDs.
-		var err error
-		if copiedIDs, err = l.listCopiedIDs(id, requester.Target.TokenID.IsZero()); err != nil {
-			return nil, err
-		}
-	}
 	<-l.startCompaction(id, minorCompaction) // These only wait for the compactions that are running.
 	<-l.startCompaction(id, majorCompaction)
 	var collection *actorapi.CollectionRequest
@@ -176,7 +168,7 @@ func (l leader) attemptCollection(id model.RepoID, isImmediate bool, requester *
 		if collection, err = l.newCollectionRequest(repository, ancestors, isImmediate); err != nil {
 			return err
 		}
-		request.Collection, collection.CopiedIDs = collection, copiedIDs
+		request.Collection = collection
 		if !isImmediate && !collection.HasExpiredMark {
 			l.setInheritedRetention(l.ctx, request, repository, ancestors, l.readExpiryTime())
 		}

@@ -2,7 +2,6 @@ package owner
 
 import (
 	"gitfleet/internal/cluster/transport"
-	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -41,34 +40,38 @@ type ancestorState struct {
 	Forks []model.RepoID
 }
 
-// retainingCall names Forks of one shard that inherit one of the versions Collected of Ancestor.
+// retainingCall names Forks of one shard that pin one of the versions Collected of Ancestor, or inherit it.
 type retainingCall struct {
 	Ancestor  model.RepoID
 	Collected model.CollectedVersions
 	Forks     []model.RepoID
-	// RemovedIDs, unless it is empty, asks for retainingResponse.Candidates. It needs cluster version 4.
-	RemovedIDs []object.ID `msg:",omitempty"`
-	// UnstoredIDs lists those of RemovedIDs that also count if they are hidden from a fork.
-	UnstoredIDs []object.ID `msg:",omitempty"`
-	// HasCandidates is set if Forks inherit no such version. They count only if they have one of RemovedIDs.
+	// HasCandidates is set if no pin leads from such a version to Forks. They count if they may have a copy, and
+	// are not named.
 	HasCandidates bool `msg:",omitempty"`
-	// Namespace, unless it is empty, is the only one whose content the count may reveal.
-	Namespace string `msg:",omitempty"`
 }
 
 func (c *retainingCall) FindShard(int) model.ShardID { return c.Forks[0].Shard() }
 
 type retainingResponse struct {
-	// ReadableCount is the number of the call's forks that are not finally deleted.
+	// ReadableCount is the number of the call's forks that count, and are not finally deleted.
 	ReadableCount int
 	// LiveNames omits the restorable forks, whose names may belong to other repositories by now.
 	LiveNames []string
-	// Children lists their own forks that inherit such a version.
+	// Children lists their own forks that inherit such a version, or all of them with retainingCall.HasCandidates.
 	Children []model.RepoID
-	// Candidates lists all their own forks.
+	// Candidates lists all their own forks, without retainingCall.HasCandidates.
 	Candidates []model.RepoID `msg:",omitempty"`
-	// CopiedIDs has one of retainingCall.RemovedIDs for each fork that counts because it has some.
-	CopiedIDs []object.ID `msg:",omitempty"`
-	// IsPartial is set if CopiedIDs may omit a fork that did not answer, or that the caller may not search completely.
-	IsPartial bool `msg:",omitempty"`
 }
+
+// scanUnlinkedMethod answers with retainingResponse.Children. It needs cluster version 5.
+var scanUnlinkedMethod = transport.NewMethod[unlinkedCall, retainingResponse](160).WithTimeout(transport.ShortTimeout)
+
+// unlinkedCall asks for the records of Shard that may descend from the repository Name without a pin.
+type unlinkedCall struct {
+	Shard model.ShardID
+	Name  string
+	// IsRestored is set if that repository was restored from a backup.
+	IsRestored bool
+}
+
+func (c *unlinkedCall) FindShard(int) model.ShardID { return c.Shard }

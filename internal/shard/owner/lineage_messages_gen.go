@@ -3,7 +3,6 @@
 package owner
 
 import (
-	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 
 	"github.com/tinylib/msgp/msgp"
@@ -233,24 +232,12 @@ func (z *checkLayerCall) Msgsize() (s int) {
 func (z *retainingCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
-	if z.RemovedIDs == nil {
-		zb0001Len--
-		zb0001Mask |= 0x8
-	}
-	if z.UnstoredIDs == nil {
-		zb0001Len--
-		zb0001Mask |= 0x10
-	}
 	if z.HasCandidates == false {
 		zb0001Len--
-		zb0001Mask |= 0x20
-	}
-	if z.Namespace == "" {
-		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -282,38 +269,9 @@ func (z *retainingCall) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "RemovedIDs"
-			o = append(o, 0xaa, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x49, 0x44, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedIDs)))
-			for za0002 := range z.RemovedIDs {
-				o, err = z.RemovedIDs[za0002].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "RemovedIDs", za0002)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "UnstoredIDs"
-			o = append(o, 0xab, 0x55, 0x6e, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x49, 0x44, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.UnstoredIDs)))
-			for za0003 := range z.UnstoredIDs {
-				o, err = z.UnstoredIDs[za0003].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "UnstoredIDs", za0003)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "HasCandidates"
 			o = append(o, 0xad, 0x48, 0x61, 0x73, 0x43, 0x61, 0x6e, 0x64, 0x69, 0x64, 0x61, 0x74, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.HasCandidates)
-		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "Namespace"
-			o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
-			o = msgp.AppendString(o, z.Namespace)
 		}
 	}
 	return
@@ -368,54 +326,10 @@ func (z *retainingCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "RemovedIDs":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RemovedIDs")
-				return
-			}
-			if cap(z.RemovedIDs) >= int(zb0003) {
-				z.RemovedIDs = (z.RemovedIDs)[:zb0003]
-			} else {
-				z.RemovedIDs = make([]object.ID, zb0003)
-			}
-			for za0002 := range z.RemovedIDs {
-				bts, err = z.RemovedIDs[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "RemovedIDs", za0002)
-					return
-				}
-			}
-		case "UnstoredIDs":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "UnstoredIDs")
-				return
-			}
-			if cap(z.UnstoredIDs) >= int(zb0004) {
-				z.UnstoredIDs = (z.UnstoredIDs)[:zb0004]
-			} else {
-				z.UnstoredIDs = make([]object.ID, zb0004)
-			}
-			for za0003 := range z.UnstoredIDs {
-				bts, err = z.UnstoredIDs[za0003].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "UnstoredIDs", za0003)
-					return
-				}
-			}
 		case "HasCandidates":
 			z.HasCandidates, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HasCandidates")
-				return
-			}
-		case "Namespace":
-			z.Namespace, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Namespace")
 				return
 			}
 		default:
@@ -436,15 +350,7 @@ func (z *retainingCall) Msgsize() (s int) {
 	for za0001 := range z.Forks {
 		s += z.Forks[za0001].Msgsize()
 	}
-	s += 11 + msgp.ArrayHeaderSize
-	for za0002 := range z.RemovedIDs {
-		s += z.RemovedIDs[za0002].Msgsize()
-	}
-	s += 12 + msgp.ArrayHeaderSize
-	for za0003 := range z.UnstoredIDs {
-		s += z.UnstoredIDs[za0003].Msgsize()
-	}
-	s += 14 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.Namespace)
+	s += 14 + msgp.BoolSize
 	return
 }
 
@@ -452,20 +358,12 @@ func (z *retainingCall) Msgsize() (s int) {
 func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Candidates == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
-	}
-	if z.CopiedIDs == nil {
-		zb0001Len--
-		zb0001Mask |= 0x10
-	}
-	if z.IsPartial == false {
-		zb0001Len--
-		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -502,23 +400,6 @@ func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
-		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "CopiedIDs"
-			o = append(o, 0xa9, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x49, 0x44, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CopiedIDs)))
-			for za0004 := range z.CopiedIDs {
-				o, err = z.CopiedIDs[za0004].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CopiedIDs", za0004)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "IsPartial"
-			o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
-			o = msgp.AppendBool(o, z.IsPartial)
 		}
 	}
 	return
@@ -605,31 +486,6 @@ func (z *retainingResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "CopiedIDs":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CopiedIDs")
-				return
-			}
-			if cap(z.CopiedIDs) >= int(zb0005) {
-				z.CopiedIDs = (z.CopiedIDs)[:zb0005]
-			} else {
-				z.CopiedIDs = make([]object.ID, zb0005)
-			}
-			for za0004 := range z.CopiedIDs {
-				bts, err = z.CopiedIDs[za0004].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CopiedIDs", za0004)
-					return
-				}
-			}
-		case "IsPartial":
-			z.IsPartial, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsPartial")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -656,10 +512,79 @@ func (z *retainingResponse) Msgsize() (s int) {
 	for za0003 := range z.Candidates {
 		s += z.Candidates[za0003].Msgsize()
 	}
-	s += 10 + msgp.ArrayHeaderSize
-	for za0004 := range z.CopiedIDs {
-		s += z.CopiedIDs[za0004].Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *unlinkedCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Shard"
+	o = append(o, 0x83, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
 	}
-	s += 10 + msgp.BoolSize
+	// string "Name"
+	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "IsRestored"
+	o = append(o, 0xaa, 0x49, 0x73, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsRestored)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *unlinkedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shard":
+			bts, err = z.Shard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "IsRestored":
+			z.IsRestored, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRestored")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *unlinkedCall) Msgsize() (s int) {
+	s = 1 + 6 + z.Shard.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 11 + msgp.BoolSize
 	return
 }

@@ -2,89 +2,112 @@ package owner
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/cluster/transport"
-	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 )
 
+// A collection does not record which objects it removed, and a merge or a push can copy one into any fork. So every
+// possible descendant counts as retaining, unless its record proves that it has only a version without those objects.
+// The object search gives the exact answer for known ids. See journal/design/object-search.md.
+
 const (
-	// maxRetainingForks is the highest count of findRetainingForks.
+	// maxRetainingForks is the highest count, and also that of a walk which could not be completed.
 	maxRetainingForks = 20_000
 	retainingPageSize = 512
 )
 
-// findRetainingForks returns the descendants of repository that have objects which it has collected.
-// ReadableCount is 0 only if no fork pins such a version or has one of repository.RemovedIDs.
-// A fork whose shard does not answer in time counts without its own forks.
-func (l leader) findRetainingForks(ctx context.Context, repository *model.Repository, isAdmin bool) (total retainingResponse, err error) {
+// allVersions makes catalog.Catalog.ListRetainingForks return every fork.
+var allVersions = model.CollectedVersions{End: math.MaxUint64}
+
+// forkWalk visits each possible descendant of a repository once.
+type forkWalk struct {
+	leader
+	isVisited map[model.RepoID]bool
+	// otherChildren collects retainingResponse.Candidates.
+	otherChildren []model.RepoID
+	// isIncomplete is set once a shard has failed, or more than maxRetainingForks forks were found.
+	isIncomplete bool
+}
+
+// findRetainingForks returns an upper bound of the descendants of repository that have objects which it has collected,
+// and the names of the live ones that pin a version with such objects.
+func (l leader) findRetainingForks(ctx context.Context, repository *model.Repository) (count int, names []string, err error) {
+	state := &repository.State
+	if state.Collected.IsZero() && repository.Origin == nil { // A restore can omit the collections of its source.
+		return 0, nil, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, transport.ShortTimeout)
 	defer cancel()
-	state := &repository.State
-	var retaining, candidates []model.RepoID
-	if retaining, err = replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []model.RepoID {
-		candidates = listCandidateForks(c, state.ID, repository.RemovedIDs, maxRetainingForks)
-		return c.ListRetainingForks(state.ID, state.ID, state.Collected, maxRetainingForks)
-	}); err != nil {
-		return total, err
+	walk := &forkWalk{leader: l, isVisited: map[model.RepoID]bool{}}
+	var pinning []model.RepoID
+	children, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []model.RepoID {
+		walk.isIncomplete = c.GetRecovery().MayLackPins()
+		pinning = c.ListRetainingForks(state.ID, state.ID, state.Collected, maxRetainingForks)
+		return c.ListRetainingForks(state.ID, state.ID, allVersions, maxRetainingForks)
+	})
+	if err != nil {
+		return 0, nil, err
 	}
-	call, isVisited := retainingCall{Ancestor: state.ID, Collected: state.Collected}, map[model.RepoID]bool{}
-	if !isAdmin {
-		call.Namespace = model.GetNamespace(repository.Name)
+	call := retainingCall{Ancestor: state.ID, Collected: state.Collected}
+	count, names = walk.visitDescendants(ctx, call, pinning)
+	slices.Sort(names)
+	count = max(count, min(len(pinning), 1)) // A purged fork keeps the bytes until it has released its pin.
+
+	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
+		unlinked, err := l.listUnlinkedForks(ctx, repository)
+		children, walk.isIncomplete = append(children, unlinked...), walk.isIncomplete || err != nil
+		call.HasCandidates = true
+	} else {
+		call.Collected = allVersions // An older node cannot check a candidate, so each one counts.
 	}
-	if len(candidates) > 0 {
-		call.RemovedIDs = l.listAbsentRemovedIDs(ctx, repository, false)
-		if isAdmin { // The count would confirm another token's guess of a hidden object.
-			call.UnstoredIDs = l.listAbsentRemovedIDs(ctx, repository, true)
-		}
+	walk.isVisited[state.ID] = true
+	candidateCount, _ := walk.visitDescendants(ctx, call, append(children, walk.otherChildren...))
+	if walk.isIncomplete {
+		return maxRetainingForks, names, nil
 	}
-	visitLevel := func(level []model.RepoID) {
+	return count + candidateCount, names, nil
+}
+
+// visitDescendants sends call for forks and, level by level, for the children that the responses name.
+func (w *forkWalk) visitDescendants(ctx context.Context, call retainingCall, forks []model.RepoID) (count int, names []string) {
+	for len(forks) > 0 {
 		forksByShard := map[model.ShardID][]model.RepoID{}
-		for _, fork := range level {
-			if !isVisited[fork] && len(isVisited) < maxRetainingForks {
-				isVisited[fork] = true
+		for _, fork := range forks {
+			if len(w.isVisited) >= maxRetainingForks {
+				w.isIncomplete = true
+			} else if !w.isVisited[fork] {
+				w.isVisited[fork] = true
 				forksByShard[fork.Shard()] = append(forksByShard[fork.Shard()], fork)
 			}
 		}
-		for _, response := range l.sendRetainingCalls(ctx, call, forksByShard) {
-			total.ReadableCount += response.ReadableCount
-			total.IsPartial = total.IsPartial || response.IsPartial
-			total.LiveNames, total.CopiedIDs = append(total.LiveNames, response.LiveNames...), append(total.CopiedIDs, response.CopiedIDs...)
-			retaining, candidates = append(retaining, response.Children...), append(candidates, response.Candidates...)
+		forks = nil
+		for _, response := range w.sendCalls(ctx, call, forksByShard) {
+			count, names = count+response.ReadableCount, append(names, response.LiveNames...)
+			forks, w.otherChildren = append(forks, response.Children...), append(w.otherChildren, response.Candidates...)
 		}
 	}
-	for level := retaining; len(level) > 0; level = retaining {
-		retaining = nil
-		visitLevel(level)
-	}
-	minCount := min(len(isVisited), 1)
-	call.HasCandidates = true
-	for level := candidates; len(level) > 0 && len(call.RemovedIDs) > 0; level = candidates {
-		candidates = nil
-		visitLevel(level)
-	}
-	slices.Sort(total.LiveNames)
-	total.ReadableCount = max(total.ReadableCount, minCount)
-	return total, nil
+	return count, names
 }
 
-func (l leader) sendRetainingCalls(ctx context.Context, template retainingCall, forksByShard map[model.ShardID][]model.RepoID) (responses []*retainingResponse) {
+func (w *forkWalk) sendCalls(ctx context.Context, template retainingCall, forksByShard map[model.ShardID][]model.RepoID) (responses []*retainingResponse) {
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentForkReads)
 	for _, forks := range forksByShard {
 		for page := range slices.Chunk(forks, retainingPageSize) {
-			result := &retainingResponse{ReadableCount: len(page), IsPartial: true}
+			result := new(retainingResponse)
 			responses = append(responses, result)
 			calls.Go(func() error {
 				call := template
 				call.Forks = page
-				response, err := router.Call(ctx, l.service.router, visitRetainingMethod, &call)
+				response, err := router.Call(ctx, w.service.router, visitRetainingMethod, &call)
 				if err == nil {
 					*result = *response
 				}
@@ -92,50 +115,56 @@ func (l leader) sendRetainingCalls(ctx context.Context, template retainingCall, 
 			})
 		}
 	}
-	_ = calls.Wait() // The collection has committed, so another shard must not fail the request.
+	if calls.Wait() != nil { // The collection has committed, so another shard must not fail the request.
+		w.isIncomplete = true
+	}
 	return responses
 }
 
 func (l leader) visitRetainingForks(ctx context.Context, call *retainingCall) (*retainingResponse, error) {
 	response := new(retainingResponse)
-	var readable []*model.Repository
-	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+	return response, l.viewRecoveredCatalog(ctx, func(c *catalog.Catalog) {
 		for _, id := range call.Forks {
 			fork := c.GetRepository(id)
-			if fork != nil && fork.Phase != model.Deleted {
-				readable = append(readable, fork)
-			}
-			if fork == nil || fork.PinCount == 0 {
+			if fork == nil {
 				continue
 			}
-			response.Candidates = append(response.Candidates, listCandidateForks(c, id, call.RemovedIDs, maxRetainingForks-len(response.Candidates))...)
-			if !call.HasCandidates {
-				limit := maxRetainingForks - len(response.Children)
-				response.Children = append(response.Children, c.ListRetainingForks(id, call.Ancestor, call.Collected, limit)...)
+			if fork.Phase != model.Deleted && (!call.HasCandidates || call.mayHaveRemovedObjects(fork)) {
+				response.ReadableCount++
+			}
+			if fork.Phase == model.Live && !call.HasCandidates {
+				response.LiveNames = append(response.LiveNames, fork.Name)
+			}
+			if fork.PinCount == 0 {
+				continue
+			}
+			appendForks := func(forks []model.RepoID, versions model.CollectedVersions) []model.RepoID {
+				return append(forks, c.ListRetainingForks(id, call.Ancestor, versions, maxRetainingForks-len(forks))...)
+			}
+			if call.HasCandidates {
+				response.Children = appendForks(response.Children, allVersions)
+			} else {
+				response.Children = appendForks(response.Children, call.Collected)
+				response.Candidates = appendForks(response.Candidates, allVersions)
 			}
 		}
-		return nil
 	})
-	if err != nil {
-		return nil, err
+}
+
+// mayHaveRemovedObjects is false if fork, which pins no collected version, has no pack of its own
+// and inherits nothing but a version of call.Ancestor.
+func (call *retainingCall) mayHaveRemovedObjects(fork *model.Repository) bool {
+	layers := fork.State.Lineage.Ancestors
+	switch {
+	case fork.SizeBytes > 0:
+		return true
+	case fork.ParentID == call.Ancestor && fork.Origin == nil:
+		return false
+	case len(layers) == 0:
+		return fork.Phase == model.PendingFork || fork.Phase == model.Importing // These have no lineage yet.
 	}
-	for _, fork := range readable {
-		isRetaining, isKnown := true, true
-		if call.HasCandidates {
-			var ids []object.ID
-			ids, isKnown = l.selectRemovedObjects(ctx, fork, call)
-			if isRetaining = len(ids) > 0; isRetaining {
-				response.CopiedIDs = append(response.CopiedIDs, ids[0])
-			} else if !isKnown || call.excludesFork(fork) || call.Namespace != "" && fork.State.Lineage.RestrictedCount > 0 {
-				response.IsPartial = response.IsPartial || call.mayHaveCopies(fork)
-			}
-		}
-		if isRetaining || !isKnown {
-			response.ReadableCount++
-		}
-		if isRetaining && fork.Phase == model.Live {
-			response.LiveNames = append(response.LiveNames, fork.Name)
-		}
+	isCollected := func(layer model.Snapshot) bool {
+		return layer.Repo == call.Ancestor && call.Collected.Contains(layer.Seq)
 	}
-	return response, nil
+	return layers[len(layers)-1].Repo != call.Ancestor || slices.ContainsFunc(layers, isCollected)
 }

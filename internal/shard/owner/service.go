@@ -139,6 +139,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, listFormerTargetsMethod, leader.listFormerTargets)
 	handleOnLeader(s, requestReviewMethod, leader.requestReview)
 	handleOnLeader(s, visitRetainingMethod, leader.visitRetainingForks)
+	handleOnLeader(s, scanUnlinkedMethod, leader.scanUnlinkedForks)
 	handleOnLeader(s, pinMethod, leader.addPin)
 	handleOnLeader(s, pinUpdateMethod, leader.addUpdatePin)
 	handleOnLeader(s, shardapi.ListForks, leader.listForks)

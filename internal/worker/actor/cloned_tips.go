@@ -33,7 +33,7 @@ func (h *Host) selectVisibleCandidates(ctx context.Context, request *actorapi.Li
 	list := new(model.RefList)
 	hidden, err := view.Visibility.SelectHidden(request.Candidates)
 	for _, id := range request.Candidates {
-		if location, found := view.Store.Find(id); found && (request.IncludesHidden || !hidden.Contains(location)) {
+		if location, found := view.Store.Find(id); found && !hidden.Contains(location) {
 			list.Haves = append(list.Haves, id)
 		}
 	}

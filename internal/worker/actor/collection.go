@@ -98,17 +98,6 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	if keepsInherited {
 		work.Collection.FirstSeq = h.findFirstSeqWithGarbage(ctx, &stage.Repo, request, committed, input, plan)
 	}
-	if stage.ClusterVersion >= model.ClusterVersion4 {
-		sample, err := input.SampleGarbage(ctx, plan)
-		if err != nil {
-			return nil, err
-		}
-		// The next collection may keep only a prefix, which then has the first ids of both lists.
-		for index, id := range request.CopiedIDs {
-			sample = slices.Insert(sample, min(2*index+1, len(sample)), id)
-		}
-		work.Collection.RemovedIDs = sample[:min(len(sample), model.MaxRemovedIDs)]
-	}
 	response := newStageResponse(work)
 	response.RemovedObjectCount, response.RemovedBytes = int64(plan.Garbage.Len()), plan.GarbageBytes
 	return response, nil
@@ -238,7 +227,7 @@ func (d *effectBuilder) addCollection(ctx context.Context, work *pendingPack) er
 	}
 	// Absorbed layers may have objects that became unreachable too recently.
 	collected.change.MayLeaveGarbage = work.Collection.NewLineage != nil && !work.Collection.IsImmediate
-	collected.change.Collection = &model.CollectionChange{FirstSeq: work.Collection.FirstSeq, IsImmediate: work.Collection.IsImmediate, RemovedIDs: work.Collection.RemovedIDs}
+	collected.change.Collection = &model.CollectionChange{FirstSeq: work.Collection.FirstSeq, IsImmediate: work.Collection.IsImmediate}
 	for _, inherited := range collected.inherited.packs {
 		collected.change.Collection.InheritedBytes += inherited.Index.GetPackSize()
 	}

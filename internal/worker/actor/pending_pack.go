@@ -57,9 +57,8 @@ type collection struct {
 	// CopiedBytes, without refs, and ForkPoint are those of model.Change.
 	CopiedBytes int64
 	ForkPoint   *object.ID
-	// FirstSeq and RemovedIDs are those of model.CollectionChange.
-	FirstSeq   uint64
-	RemovedIDs []object.ID `msg:",omitempty"`
+	// FirstSeq is that of model.CollectionChange.
+	FirstSeq uint64
 	// Seq is that of the collected version.
 	Seq         uint64
 	IsImmediate bool

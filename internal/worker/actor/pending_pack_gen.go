@@ -13,73 +13,48 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *collection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
-	_ = zb0001Mask
-	if z.RemovedIDs == nil {
-		zb0001Len--
-		zb0001Mask |= 0x20
+	// map header, size 7
+	// string "OldLineage"
+	o = append(o, 0x87, 0xaa, 0x4f, 0x6c, 0x64, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o, err = z.OldLineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "OldLineage")
+		return
 	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "OldLineage"
-		o = append(o, 0xaa, 0x4f, 0x6c, 0x64, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
-		o, err = z.OldLineage.MarshalMsg(o)
+	// string "NewLineage"
+	o = append(o, 0xaa, 0x4e, 0x65, 0x77, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	if z.NewLineage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.NewLineage.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "OldLineage")
+			err = msgp.WrapError(err, "NewLineage")
 			return
 		}
-		// string "NewLineage"
-		o = append(o, 0xaa, 0x4e, 0x65, 0x77, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
-		if z.NewLineage == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.NewLineage.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "NewLineage")
-				return
-			}
-		}
-		// string "CopiedBytes"
-		o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
-		o = msgp.AppendInt64(o, z.CopiedBytes)
-		// string "ForkPoint"
-		o = append(o, 0xa9, 0x46, 0x6f, 0x72, 0x6b, 0x50, 0x6f, 0x69, 0x6e, 0x74)
-		if z.ForkPoint == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.ForkPoint.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "ForkPoint")
-				return
-			}
-		}
-		// string "FirstSeq"
-		o = append(o, 0xa8, 0x46, 0x69, 0x72, 0x73, 0x74, 0x53, 0x65, 0x71)
-		o = msgp.AppendUint64(o, z.FirstSeq)
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "RemovedIDs"
-			o = append(o, 0xaa, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x49, 0x44, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedIDs)))
-			for za0001 := range z.RemovedIDs {
-				o, err = z.RemovedIDs[za0001].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "RemovedIDs", za0001)
-					return
-				}
-			}
-		}
-		// string "Seq"
-		o = append(o, 0xa3, 0x53, 0x65, 0x71)
-		o = msgp.AppendUint64(o, z.Seq)
-		// string "IsImmediate"
-		o = append(o, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
-		o = msgp.AppendBool(o, z.IsImmediate)
 	}
+	// string "CopiedBytes"
+	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.CopiedBytes)
+	// string "ForkPoint"
+	o = append(o, 0xa9, 0x46, 0x6f, 0x72, 0x6b, 0x50, 0x6f, 0x69, 0x6e, 0x74)
+	if z.ForkPoint == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ForkPoint.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ForkPoint")
+			return
+		}
+	}
+	// string "FirstSeq"
+	o = append(o, 0xa8, 0x46, 0x69, 0x72, 0x73, 0x74, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.FirstSeq)
+	// string "Seq"
+	o = append(o, 0xa3, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.Seq)
+	// string "IsImmediate"
+	o = append(o, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
+	o = msgp.AppendBool(o, z.IsImmediate)
 	return
 }
 
@@ -153,25 +128,6 @@ func (z *collection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FirstSeq")
 				return
 			}
-		case "RemovedIDs":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RemovedIDs")
-				return
-			}
-			if cap(z.RemovedIDs) >= int(zb0002) {
-				z.RemovedIDs = (z.RemovedIDs)[:zb0002]
-			} else {
-				z.RemovedIDs = make([]object.ID, zb0002)
-			}
-			for za0001 := range z.RemovedIDs {
-				bts, err = z.RemovedIDs[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "RemovedIDs", za0001)
-					return
-				}
-			}
 		case "Seq":
 			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -210,11 +166,7 @@ func (z *collection) Msgsize() (s int) {
 	} else {
 		s += z.ForkPoint.Msgsize()
 	}
-	s += 9 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
-	for za0001 := range z.RemovedIDs {
-		s += z.RemovedIDs[za0001].Msgsize()
-	}
-	s += 4 + msgp.Uint64Size + 12 + msgp.BoolSize
+	s += 9 + msgp.Uint64Size + 4 + msgp.Uint64Size + 12 + msgp.BoolSize
 	return
 }
 

@@ -34,8 +34,6 @@ type ListRefsRequest struct {
 	KnownRuns    []model.RefRunHash
 	// Candidates, unless it is empty, asks for no refs, and for those of these commits as Haves that the repository has.
 	Candidates []object.ID `msg:",omitempty"`
-	// IncludesHidden also selects the Candidates that the repository stores but does not serve.
-	IncludesHidden bool `msg:",omitempty"`
 }
 
 // SearchRequest asks whether a repository in the state Repo serves one of IDs, which may have any object format.
@@ -194,8 +192,6 @@ type CollectionRequest struct {
 	// IsImmediate selects all. Otherwise only those are removed that were unreachable at MarkSeq, which is pinned or 0.
 	IsImmediate bool
 	MarkSeq     uint64
-	// CopiedIDs, which earlier collections removed and forks may still have, alternate with the new model.CollectionChange.RemovedIDs.
-	CopiedIDs []object.ID `msg:",omitempty"`
 	// HasExpiredMark tells a MarkSeq of 0 that is the Seq of an expired model.GarbageMark from the absence of one.
 	HasExpiredMark bool
 	// DependentCounts has an element for each of the newest ancestors that may be absorbed, newest first:

@@ -234,56 +234,31 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
-	_ = zb0001Mask
-	if z.CopiedIDs == nil {
-		zb0001Len--
-		zb0001Mask |= 0x4
+	// map header, size 6
+	// string "IsImmediate"
+	o = append(o, 0x86, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
+	o = msgp.AppendBool(o, z.IsImmediate)
+	// string "MarkSeq"
+	o = append(o, 0xa7, 0x4d, 0x61, 0x72, 0x6b, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.MarkSeq)
+	// string "HasExpiredMark"
+	o = append(o, 0xae, 0x48, 0x61, 0x73, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64, 0x4d, 0x61, 0x72, 0x6b)
+	o = msgp.AppendBool(o, z.HasExpiredMark)
+	// string "DependentCounts"
+	o = append(o, 0xaf, 0x44, 0x65, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x6e, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DependentCounts)))
+	for za0001 := range z.DependentCounts {
+		o = msgp.AppendInt(o, z.DependentCounts[za0001])
 	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "IsImmediate"
-		o = append(o, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
-		o = msgp.AppendBool(o, z.IsImmediate)
-		// string "MarkSeq"
-		o = append(o, 0xa7, 0x4d, 0x61, 0x72, 0x6b, 0x53, 0x65, 0x71)
-		o = msgp.AppendUint64(o, z.MarkSeq)
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "CopiedIDs"
-			o = append(o, 0xa9, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x49, 0x44, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CopiedIDs)))
-			for za0001 := range z.CopiedIDs {
-				o, err = z.CopiedIDs[za0001].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CopiedIDs", za0001)
-					return
-				}
-			}
-		}
-		// string "HasExpiredMark"
-		o = append(o, 0xae, 0x48, 0x61, 0x73, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64, 0x4d, 0x61, 0x72, 0x6b)
-		o = msgp.AppendBool(o, z.HasExpiredMark)
-		// string "DependentCounts"
-		o = append(o, 0xaf, 0x44, 0x65, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x6e, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.DependentCounts)))
-		for za0002 := range z.DependentCounts {
-			o = msgp.AppendInt(o, z.DependentCounts[za0002])
-		}
-		// string "PinnedSeqs"
-		o = append(o, 0xaa, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x53, 0x65, 0x71, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedSeqs)))
-		for za0003 := range z.PinnedSeqs {
-			o = msgp.AppendUint64(o, z.PinnedSeqs[za0003])
-		}
-		// string "RestoredSeq"
-		o = append(o, 0xab, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x53, 0x65, 0x71)
-		o = msgp.AppendUint64(o, z.RestoredSeq)
+	// string "PinnedSeqs"
+	o = append(o, 0xaa, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x53, 0x65, 0x71, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedSeqs)))
+	for za0002 := range z.PinnedSeqs {
+		o = msgp.AppendUint64(o, z.PinnedSeqs[za0002])
 	}
+	// string "RestoredSeq"
+	o = append(o, 0xab, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.RestoredSeq)
 	return
 }
 
@@ -317,25 +292,6 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MarkSeq")
 				return
 			}
-		case "CopiedIDs":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CopiedIDs")
-				return
-			}
-			if cap(z.CopiedIDs) >= int(zb0002) {
-				z.CopiedIDs = (z.CopiedIDs)[:zb0002]
-			} else {
-				z.CopiedIDs = make([]object.ID, zb0002)
-			}
-			for za0001 := range z.CopiedIDs {
-				bts, err = z.CopiedIDs[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CopiedIDs", za0001)
-					return
-				}
-			}
 		case "HasExpiredMark":
 			z.HasExpiredMark, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -343,40 +299,40 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "DependentCounts":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DependentCounts")
 				return
 			}
-			if cap(z.DependentCounts) >= int(zb0003) {
-				z.DependentCounts = (z.DependentCounts)[:zb0003]
+			if cap(z.DependentCounts) >= int(zb0002) {
+				z.DependentCounts = (z.DependentCounts)[:zb0002]
 			} else {
-				z.DependentCounts = make([]int, zb0003)
+				z.DependentCounts = make([]int, zb0002)
 			}
-			for za0002 := range z.DependentCounts {
-				z.DependentCounts[za0002], bts, err = msgp.ReadIntBytes(bts)
+			for za0001 := range z.DependentCounts {
+				z.DependentCounts[za0001], bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DependentCounts", za0002)
+					err = msgp.WrapError(err, "DependentCounts", za0001)
 					return
 				}
 			}
 		case "PinnedSeqs":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PinnedSeqs")
 				return
 			}
-			if cap(z.PinnedSeqs) >= int(zb0004) {
-				z.PinnedSeqs = (z.PinnedSeqs)[:zb0004]
+			if cap(z.PinnedSeqs) >= int(zb0003) {
+				z.PinnedSeqs = (z.PinnedSeqs)[:zb0003]
 			} else {
-				z.PinnedSeqs = make([]uint64, zb0004)
+				z.PinnedSeqs = make([]uint64, zb0003)
 			}
-			for za0003 := range z.PinnedSeqs {
-				z.PinnedSeqs[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0002 := range z.PinnedSeqs {
+				z.PinnedSeqs[za0002], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PinnedSeqs", za0003)
+					err = msgp.WrapError(err, "PinnedSeqs", za0002)
 					return
 				}
 			}
@@ -400,11 +356,7 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectionRequest) Msgsize() (s int) {
-	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize
-	for za0001 := range z.CopiedIDs {
-		s += z.CopiedIDs[za0001].Msgsize()
-	}
-	s += 15 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 12 + msgp.Uint64Size
+	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 15 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 12 + msgp.Uint64Size
 	return
 }
 
@@ -2016,16 +1968,12 @@ func (z *InheritResponse) Msgsize() (s int) {
 func (z *ListRefsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Candidates == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
-	}
-	if z.IncludesHidden == false {
-		zb0001Len--
-		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2066,11 +2014,6 @@ func (z *ListRefsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "IncludesHidden"
-			o = append(o, 0xae, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73, 0x48, 0x69, 0x64, 0x64, 0x65, 0x6e)
-			o = msgp.AppendBool(o, z.IncludesHidden)
 		}
 	}
 	return
@@ -2150,12 +2093,6 @@ func (z *ListRefsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "IncludesHidden":
-			z.IncludesHidden, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IncludesHidden")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2178,7 +2115,6 @@ func (z *ListRefsRequest) Msgsize() (s int) {
 	for za0002 := range z.Candidates {
 		s += z.Candidates[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize
 	return
 }
 
