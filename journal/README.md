@@ -62,6 +62,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [New deltas](design/new-deltas.md)
 - [Node health](design/node-health.md)
 - [Runtime settings and shutdown of a node](design/node-process.md)
+- [Erasure: an exact search, and a count that errs only upwards](design/object-search.md)
 - [Selecting the objects of a fetch](design/object-selection.md)
 - [Object validation](design/object-validation.md)
 - [Offset deltas for bases in the same pack](design/offset-deltas.md)
