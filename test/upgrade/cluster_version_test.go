@@ -142,26 +142,25 @@ func TestEarlyNode_staysApartFromOlderNodesThatStartLater(t *testing.T) {
 	others := d.listOtherNodes(early)
 	d.cluster.KillAll()
 	early.Command[0] = testcluster.GetExecutable(t)
-	waitForLog := func(expected string) {
+	waitForLog := func(node *testcluster.Node, expected string) {
 		testcluster.WaitUntil(t, func() error {
-			if !strings.Contains(early.ReadLogTail(), expected) {
-				return fmt.Errorf("the log of node %s lacks %q", early.ID, expected)
+			if !strings.Contains(node.ReadLogTail(), expected) {
+				return fmt.Errorf("the log of node %s lacks %q", node.ID, expected)
 			}
 			return nil
 		})
 	}
 	early.Start()
-	waitForLog("raising the cluster version")
+	waitForLog(early, "cluster_version=4")
 	for _, node := range others {
 		node.Start()
 	}
-	waitForLog("the peer supports only cluster version 3, but this node is at version 4; stop and upgrade the peer")
+	waitForLog(early, "the peer supports only cluster version 3, but this node is at version 4; stop and upgrade the peer")
 	require.Equal(t, http.StatusServiceUnavailable, early.Send(http.MethodGet, "/readyz", nil).StatusCode)
-	d.node = others[0]
-	d.node.WaitUntilReady()
-	writeSHA256(d, "beside")
-	d.verify(others...)
-	require.EqualValues(t, model.ClusterVersion3, d.node.GetStatus().ClusterVersion)
+	for _, node := range others { // After a full outage they wait for every voter.
+		waitForLog(node, "supports only version 3; upgrade that node")
+		require.True(t, node.IsRunning())
+	}
 
 	restartWithCurrentBinary(d)
 	d.verify(d.cluster.Nodes...)
