@@ -56,23 +56,41 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app.kubernetes.io/name: gitfleet}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          # DoNotSchedule would exclude every machine without a zone label.
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: gitfleet}
       containers:
         - name: gitfleet
           image: registry.example.com/gitfleet:VERSION
           args:
             - node
             - --name=$(POD_NAME)
+            - --zone=$(POD_ZONE)
             - --advertise=$(POD_NAME).gitfleet-peers:8401
             - --seeds=gitfleet-0.gitfleet-peers:8401,gitfleet-1.gitfleet-peers:8401,gitfleet-2.gitfleet-peers:8401
             - --monitor-listen=:8402
             # The removal of an endpoint takes some seconds to reach every machine.
             - --shutdown-delay=10s
+            # A restarted pod waits for its volume, and for its name to expire from DNS caches.
+            - --grace-period=3m
             # An unprivileged container cannot create cgroups.
             - --cgroup=off
           env:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            # From Kubernetes 1.35, a pod gets this label from its machine.
+            - name: POD_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+            # Without a CPU limit, the node would size itself for the whole machine.
+            - name: GITFLEET_CPUS
+              valueFrom:
+                resourceFieldRef: {resource: requests.cpu}
           ports:
             - {name: http, containerPort: 8400}
             - {name: peer, containerPort: 8401}

@@ -51,6 +51,9 @@ func newClusterCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		PreRunE: applyEnvironment,
 		RunE: func(command *cobra.Command, _ []string) error {
+			for _, variable := range listUnknownVariables(command.Root()) {
+				fmt.Fprintf(command.ErrOrStderr(), "Ignoring the variable %s, which names no flag.\n", variable)
+			}
 			sharedFlags.VisitAll(func(flag *pflag.Flag) {
 				if flag.Changed {
 					options.NodeFlags = append(options.NodeFlags, "--"+flag.Name+"="+flag.Value.String())

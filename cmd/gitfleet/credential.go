@@ -9,8 +9,10 @@ import (
 	"github.com/spf13/cobra"
 )
 
+const credentialCommandName = "credential"
+
 func newCredentialCommand() *cobra.Command {
-	command := newClientCommand("credential OPERATION", "Git credential helper that supplies the token", func(s *session, arguments []string) error {
+	command := newClientCommand(credentialCommandName+" OPERATION", "Git credential helper that supplies the token", func(s *session, arguments []string) error {
 		attributes := map[string]string{}
 		lines := bufio.NewScanner(s.input)
 		for lines.Scan() && lines.Text() != "" {

@@ -41,6 +41,10 @@ func newNodeCommand() *cobra.Command {
 				_, _ = options.LogOutput.Write([]byte("\n")) // Write never fails.
 			}
 			slog.SetDefault(options.log.newLogger(options.Name, options.LogOutput))
+			for _, variable := range listUnknownVariables(command.Root()) {
+				slog.Warn("ignoring a variable that names no flag; see gitfleet node --help", "variable", variable)
+			}
+			options.Seeds = trimElements(options.Seeds)
 			if err := options.log.exportVariables(options.Name); err != nil {
 				return err
 			}

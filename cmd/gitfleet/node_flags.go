@@ -5,34 +5,12 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
-	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
-
-const environmentHelp = "Every flag can be set by a variable: --data-dir by GITFLEET_DATA_DIR, and so on."
-
-// applyEnvironment sets each flag that the command line omits from its GITFLEET_ variable.
-func applyEnvironment(command *cobra.Command, _ []string) error {
-	return applyVariables(command.Flags())
-}
-
-func applyVariables(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := "GITFLEET_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && !flag.Changed {
-			if setErr := flags.Set(flag.Name, value); setErr != nil {
-				err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
-			}
-		}
-	})
-	return err
-}
 
 // byteSize is a flag value of at least 1 MiB, such as 512MiB or 10GB.
 type byteSize int64

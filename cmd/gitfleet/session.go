@@ -1,14 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +11,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"gitfleet/client"
-	"gitfleet/internal/node/localcluster"
 )
 
 // session is the state of one client-side subcommand.
@@ -52,7 +46,7 @@ func newClientCommand(usage, summary string, run func(s *session, arguments []st
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			s.ctx = cancelOnSignal(command.Context())
 			s.input, s.output, s.diagnostics = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
-			if err := s.completeConfig(); err != nil {
+			if err := s.completeConfig(command); err != nil {
 				return err
 			}
 			if s.client, err = client.New(s.config); err != nil {
@@ -97,34 +91,4 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 	}
 	command.AddCommand(subcommands...)
 	return command
-}
-
-// completeConfig takes a missing URL and token from cluster.json. Its admin token is never
-// sent to a URL that the file does not list.
-func (s *session) completeConfig() error {
-	if len(s.config.URLs) > 0 && s.config.Token != "" {
-		return nil
-	}
-	path := filepath.Join(s.dataDirectory, "cluster.json")
-	manifest, err := localcluster.ReadManifest(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s does not exist: set GITFLEET_URL and GITFLEET_TOKEN, or --data-dir to the directory of a running `gitfleet cluster`", path)
-	}
-	if err != nil {
-		return err
-	}
-	var nodeURLs []string
-	for _, node := range manifest.Nodes {
-		nodeURLs = append(nodeURLs, node.URL)
-	}
-	for _, url := range s.config.URLs {
-		if !slices.Contains(nodeURLs, strings.TrimRight(url, "/")) {
-			return fmt.Errorf("no token for %s, which is not a node in %s: set GITFLEET_TOKEN or --token", url, path)
-		}
-	}
-	if len(s.config.URLs) == 0 {
-		s.config.URLs = nodeURLs
-	}
-	s.config.Token = cmp.Or(s.config.Token, manifest.AdminToken)
-	return nil
 }

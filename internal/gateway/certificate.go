@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/ecdsa"
+	"crypto/rsa"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -37,6 +38,9 @@ func newTLSConfig(ctx context.Context, certificatePath, keyPath string) (*tls.Co
 	files := &certificateFiles{certificatePath: certificatePath, keyPath: keyPath}
 	if err := files.loadCertificate(); err != nil {
 		return nil, err
+	}
+	if _, isRSA := files.current.Load().PrivateKey.(*rsa.PrivateKey); isRSA {
+		slog.Warn("an RSA certificate at least halves the requests that this node can serve; use an ECDSA P-256 key", "certificate", certificatePath)
 	}
 	go files.runReloads(ctx)
 	return &tls.Config{

@@ -5,14 +5,24 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"net/url"
 	"regexp"
+	"strconv"
+	"strings"
 	"time"
 
 	"gitfleet/internal/gateway"
 	"gitfleet/internal/support/logqueue"
 )
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+var (
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+	// zonePattern excludes what makes two spellings of one zone differ unnoticed, such as a comment or a line ending.
+	zonePattern = regexp.MustCompile(`^(` + zoneWord + `( ` + zoneWord + `)*)?$`)
+	hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]*$`)
+)
+
+const zoneWord = `[^\pC\pZ"'#]+`
 
 // Config holds the settings of a node. The flags of `gitfleet node` document each field.
 type Config struct {
@@ -44,6 +54,10 @@ func (c *Config) validate() error {
 	switch {
 	case !namePattern.MatchString(c.Name):
 		return fmt.Errorf("--name %q is invalid: expected letters, digits, '.', '_' or '-'", c.Name)
+	case !zonePattern.MatchString(c.Zone):
+		return fmt.Errorf("--zone %q is invalid: expected words without quotes or '#', separated by single spaces", c.Zone)
+	case c.PublicURL != "" && !isBaseURL(c.PublicURL):
+		return fmt.Errorf("--public-url %q is invalid: expected https://HOST[:PORT][/PATH], or the same with http://", c.PublicURL)
 	case c.CPUCount < 0 || c.WorkerCount < 0 || c.ActorsPerWorker < 0:
 		return fmt.Errorf("--cpus (%d), --workers (%d) and --actors-per-worker (%d) must not be negative", c.CPUCount, c.WorkerCount, c.ActorsPerWorker)
 	case c.MaxMoves < 1:
@@ -60,15 +74,31 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--shutdown-delay (%s) must not be negative", c.ShutdownDelay)
 	}
 	for _, seed := range c.Seeds {
-		if _, _, err := net.SplitHostPort(seed); err != nil {
-			return fmt.Errorf("--seeds: %w", err)
+		if !isPeerAddress(seed) {
+			return fmt.Errorf("--seeds has the address %q: expected HOST:PORT, separated by commas", seed)
 		}
+	}
+	if c.AdvertiseAddress != "" && !isPeerAddress(c.AdvertiseAddress) {
+		return fmt.Errorf("--advertise %q is invalid: expected HOST:PORT", c.AdvertiseAddress)
 	}
 	return nil
 }
 
+func isPeerAddress(address string) bool {
+	host, port, err := net.SplitHostPort(address)
+	_, portError := strconv.ParseUint(port, 10, 16)
+	return err == nil && portError == nil && hostPattern.MatchString(host)
+}
+
+// isBaseURL reports whether appending a repository's path to text gives an HTTP URL without credentials.
+func isBaseURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Hostname() != "" &&
+		parsed.User == nil && !strings.ContainsAny(text, `?#"' `)
+}
+
 // getAdvertisedAddresses returns the peer address and the client URL that other machines use.
-func (c *Config) getAdvertisedAddresses() (peerAddress, url string, err error) {
+func (c *Config) getAdvertisedAddresses() (peerAddress, clientURL string, err error) {
 	peerAddress = cmp.Or(c.AdvertiseAddress, c.PeerListenAddress)
 	peerHost, peerPort, err := net.SplitHostPort(peerAddress)
 	if err != nil || isWildcardHost(peerHost) || peerPort == "0" {

@@ -58,6 +58,15 @@ func TestManifest_matchesSchemaAndProgram(t *testing.T) {
 		require.Contains(t, portNames, probe.HTTPGet.Port.String())
 	}
 
+	require.Equal(t, core.LabelTopologyZone, nodes.Template.Spec.TopologySpreadConstraints[0].TopologyKey)
+	sources := map[string]*core.EnvVarSource{}
+	for _, variable := range container.Env {
+		sources[variable.Name] = variable.ValueFrom
+	}
+	require.Contains(t, container.Args, "--zone=$(POD_ZONE)")
+	require.Equal(t, "metadata.labels['"+core.LabelTopologyZone+"']", sources["POD_ZONE"].FieldRef.FieldPath)
+	require.Equal(t, "requests.cpu", sources["GITFLEET_CPUS"].ResourceFieldRef.Resource)
+
 	// The program parses every flag before it prints its help.
 	command := exec.Command("go", append(append([]string{"run", "./cmd/gitfleet"}, container.Args...), "--help")...)
 	command.Dir = "../.."

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -90,7 +92,10 @@ func (s *s3Store) describeError(name string, err error) error {
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
-	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name), Body: bytes.NewReader(data)})
+	checksum := md5.Sum(data) // A bucket with Object Lock refuses an object without it.
+	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &s.bucket, Key: new(s.prefix + name), Body: bytes.NewReader(data), ContentMD5: new(base64.StdEncoding.EncodeToString(checksum[:])),
+	})
 	return s.describeError(name, err)
 }
 

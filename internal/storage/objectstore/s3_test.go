@@ -51,3 +51,13 @@ func TestS3_takesOnlyNoSuchKeyAsAbsence(t *testing.T) {
 		require.Equal(t, isAbsent, store.Delete(t.Context(), "d/a") == nil, body)
 	}
 }
+
+func TestS3_Put_sendsTheChecksumThatObjectLockRequires(t *testing.T) {
+	checksums := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { checksums <- request.Header.Get("Content-MD5") }))
+	defer server.Close()
+	store, err := Open("s3://bucket", S3Config{Endpoint: server.URL, AccessKeyID: "key", SecretAccessKey: "secret"})
+	require.NoError(t, err)
+	require.NoError(t, store.Put(t.Context(), "d/a", []byte("abc")))
+	require.Equal(t, "kAFQmDzST7DWlj99KOF/cg==", <-checksums)
+}
