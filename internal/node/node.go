@@ -55,21 +55,22 @@ type node struct {
 	// closers run in reverse order.
 	closers []func() error
 
-	identity    plan.Identity
-	versionGate *versiongate.Gate
-	auditLog    *auditlog.Log
-	directory   *placement.Directory
-	network     *transport.Network
-	extents     *filestore.Store
-	cache       *chunkcache.Cache
-	workerMux   *transport.Mux
-	workers     *worker.Pool
-	fileProbe   *health.FileProbe
-	replicas    *replica.Store
-	owner       *owner.Service
-	host        *multiraft.Host
-	placement   *placement.Service
-	gateway     *gateway.Server
+	identity        plan.Identity
+	versionGate     *versiongate.Gate
+	auditLog        *auditlog.Log
+	directory       *placement.Directory
+	network         *transport.Network
+	extents         *filestore.Store
+	cache           *chunkcache.Cache
+	workerMux       *transport.Mux
+	workers         *worker.Pool
+	connectionProbe *health.ConnectionProbe
+	fileProbe       *health.FileProbe
+	replicas        *replica.Store
+	owner           *owner.Service
+	host            *multiraft.Host
+	placement       *placement.Service
+	gateway         *gateway.Server
 }
 
 // Run serves until ctx ends or a component fails. It then hands leadership over, finishes the
@@ -82,7 +83,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}()
 	for _, start := range []func() error{
 		n.applyConfig, func() error { return n.openDataDirectory(ctx) }, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
-		n.openStorage, n.startWorkers, n.openShards, n.startReplication,
+		n.openStorage, n.startWorkers, n.openShards, n.startConnectionProbe, n.startReplication,
 		n.startGateway, n.startHealthMonitor, n.startMonitor,
 	} {
 		if err := start(); err != nil {
@@ -252,7 +253,7 @@ func (n *node) startReplication() (err error) {
 	}
 	n.placement = placement.Start(placement.Config{
 		Identity: n.identity, Seeds: n.config.Seeds, Directory: n.directory, Network: n.network, Host: n.host, Receiver: receiver,
-		Shards: n.replicas, Copies: n.owner,
+		Shards: n.replicas, Copies: n.owner, IsReachable: n.connectionProbe.HasPassed,
 		GracePeriod: n.config.GracePeriod, MaxMovesPerNode: n.config.MaxMoves, OnRejected: n.reportFailure,
 	})
 	n.closers = append(n.closers, n.placement.Close)

@@ -28,17 +28,19 @@ const (
 // one has failed or was slow.
 type ConnectionProbe struct {
 	network *transport.Network
-	// requests is notified by a peer that had a problem dialing this node.
-	requests wait.Signal
+	// requests is notified by a peer that had a problem dialing this node, and readinessChecks by HasPassed.
+	requests, readinessChecks wait.Signal
 	// rounds measures the current series of rounds.
 	rounds Probe
 	// faultCounts is nil unless the last round found the fault. It holds the counts at the start of that round.
 	faultCounts atomic.Pointer[transport.HandshakeCounts]
+	// hasPassed is set once the start of this node is known not to have the fault.
+	hasPassed atomic.Bool
 }
 
 // StartConnectionProbe returns a probe that runs, and serves those of other nodes, until ctx ends.
 func StartConnectionProbe(ctx context.Context, network *transport.Network) *ConnectionProbe {
-	p := &ConnectionProbe{network: network, requests: wait.NewSignal()}
+	p := &ConnectionProbe{network: network, requests: wait.NewSignal(), readinessChecks: wait.NewSignal()}
 	requestProbeMethod.HandleInline(network.Mux(), func(*empty) *empty {
 		p.requests.Notify()
 		return nil
@@ -63,11 +65,31 @@ func (p *ConnectionProbe) GetStall() time.Duration {
 	return p.rounds.GetStall()
 }
 
+// HasPassed reports whether the probe at the start has ended without a fault. A node asks once it is otherwise ready,
+// and passes if it then has too few peers for a probe. The result never returns to false.
+func (p *ConnectionProbe) HasPassed() bool {
+	if p.hasPassed.Load() {
+		return true
+	}
+	if hasDialed, hasAccepted := p.compareHandshakeCounts(transport.HandshakeCounts{}); hasDialed && hasAccepted || !p.hasEnoughPeers() {
+		p.hasPassed.Store(true)
+		return true
+	}
+	p.readinessChecks.Notify()
+	return false
+}
+
+func (p *ConnectionProbe) hasEnoughPeers() bool {
+	return len(p.network.ChooseConnectedPeers(minProbePeerCount)) == minProbePeerCount
+}
+
 func (p *ConnectionProbe) runLoop(ctx context.Context) {
-	startup := wait.Backoff{Initial: tickInterval, Max: probeInterval}
-	for startup.Wait(ctx) {
-		if len(p.network.ChooseConnectedPeers(minProbePeerCount)) == minProbePeerCount {
-			break
+	for startup := (wait.Backoff{Initial: tickInterval, Max: probeInterval}); !p.hasEnoughPeers(); {
+		select {
+		case <-time.After(startup.NextDelay()):
+		case <-p.readinessChecks:
+		case <-ctx.Done():
+			return
 		}
 	}
 	pause := wait.Backoff{Initial: probeInterval, Max: probeInterval}
@@ -76,6 +98,7 @@ func (p *ConnectionProbe) runLoop(ctx context.Context) {
 	for wait.Sleep(ctx, tickInterval) {
 		if hasDialed, hasAccepted := p.compareHandshakeCounts(counts); !hasDialed || !hasAccepted {
 			p.rounds.runOperation(ctx, func() { p.repeatRounds(ctx) })
+			p.hasPassed.Store(true)
 			pause.Wait(ctx)
 		}
 		p.waitForDialProblem(ctx)

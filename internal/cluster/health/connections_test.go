@@ -19,7 +19,13 @@ type firewall func(from, to model.NodeID) bool
 
 // startProbes returns the probes of the fully connected nodes 1 to 5.
 func startProbes(t *testing.T) (probes []*ConnectionProbe, isBlocked *atomic.Pointer[firewall]) {
+	return startProbesBehind(t, nil)
+}
+
+// startProbesBehind is startProbes with a firewall from the start, unless initialRule is nil.
+func startProbesBehind(t *testing.T, initialRule *firewall) (probes []*ConnectionProbe, isBlocked *atomic.Pointer[firewall]) {
 	addresses, isBlocked := &transporttest.Cluster{}, &atomic.Pointer[firewall]{}
+	isBlocked.Store(initialRule)
 	for self := model.NodeID(1); self <= 5; self++ {
 		resolve := func(node model.NodeID) (string, bool) {
 			if rule := isBlocked.Load(); rule != nil && (*rule)(self, node) {
@@ -101,4 +107,17 @@ func TestConnectionProbe_GetStall_endsWithAHandshakeInEachDirection(t *testing.T
 	require.NoError(t, blocked.network.ProbeDial(t.Context(), dialer.network.Self()))
 	require.Eventually(t, func() bool { return blocked.network.GetHandshakeCounts().Accepted > counts.Accepted }, time.Minute, time.Millisecond)
 	require.Zero(t, blocked.GetStall())
+}
+
+func TestConnectionProbe_HasPassed_waitsUntilPeersCanDialTheNode(t *testing.T) {
+	t.Parallel()
+	probes, isBlocked := startProbesBehind(t, new(firewall(func(_, to model.NodeID) bool { return to == 1 })))
+	for _, probe := range probes[1:] {
+		require.Eventually(t, probe.HasPassed, time.Minute, time.Millisecond)
+	}
+	unreachable := probes[0]
+	require.Eventually(t, func() bool { return unreachable.HasPassed() || unreachable.GetStall() > 0 }, time.Minute, time.Millisecond)
+	require.False(t, unreachable.HasPassed())
+	isBlocked.Store(nil)
+	require.Eventually(t, unreachable.HasPassed, time.Minute, time.Millisecond)
 }

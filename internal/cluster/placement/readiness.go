@@ -21,7 +21,7 @@ func (s *Service) IsReady() bool {
 	if s.Directory.mayRefuseValidTokens() {
 		return false
 	}
-	if !s.isReady.Load() && s.haveReplicasRejoined(view) {
+	if !s.isReady.Load() && s.haveReplicasRejoined(view) && (s.IsReachable == nil || s.IsReachable()) {
 		s.isReady.Store(true)
 	}
 	return s.isReady.Load()

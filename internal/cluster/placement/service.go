@@ -51,6 +51,9 @@ type CopyGuard interface {
 
 // Config holds the dependencies and settings of a Service.
 type Config struct {
+	// IsReachable reports whether peers can open connections to this node. It may be nil.
+	IsReachable func() bool
+
 	Identity plan.Identity
 	// Seeds lists peer addresses to ask for the map when the placement leader is unknown.
 	Seeds     []string
