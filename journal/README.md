@@ -374,6 +374,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A search for U+FFFD matched invalid bytes](bugs/search-for-replacement-character.md)
 - [`search` missed matches in lines above 1 MiB](bugs/search-long-line.md)
 - [The response to `PUT refs` omitted `name_base64`](bugs/set-ref-exact-name.md)
+- [Settings and deployment files that misled](bugs/settings-and-deployment.md)
 - [`--shallow-exclude` did not resolve the alias of an overlong ref](bugs/shallow-exclude-alias.md)
 - [A repeated ref update gets an unknown outcome beside another push of its token](bugs/shared-token-repetition.md)
 - [A delta of 2 bytes made a repository unclonable](bugs/short-delta.md)
