@@ -34,6 +34,6 @@ func (r *Repository) SelectBackedUpFields() Repository {
 		Name: r.Name, ParentID: r.ParentID, ParentName: r.ParentName, ReadOnly: r.ReadOnly, IsSelfProtected: r.IsSelfProtected,
 		CreatedAt: r.CreatedAt, ExpiresAt: r.ExpiresAt, LastPushAt: r.LastPushAt, SizeBytes: r.SizeBytes, InheritedBytes: r.InheritedBytes,
 		GarbageMark: r.GarbageMark, Labels: r.Labels, MaxBytes: r.MaxBytes, CopiedBytes: r.CopiedBytes, CopiedRefBytes: r.CopiedRefBytes,
-		HasSeparateRefCredit: r.HasSeparateRefCredit, RemovedIDs: r.RemovedIDs, SelfProtections: r.SelfProtections,
+		HasSeparateRefCredit: r.HasSeparateRefCredit, RemovedIDs: r.RemovedIDs, SelfProtections: r.SelfProtections, RootID: r.RootID,
 	}
 }

@@ -4464,8 +4464,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(33)
-	var zb0001Mask uint64 /* 33 bits */
+	zb0001Len := uint32(34)
+	var zb0001Mask uint64 /* 34 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -4499,89 +4499,93 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.PinnedAncestors == nil {
+	if z.RootID.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.IsLineageFrozen == false {
+	if z.PinnedAncestors == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.HasClonedTips == false {
+	if z.IsLineageFrozen == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.GarbageMark == nil {
+	if z.HasClonedTips == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Labels == nil {
+	if z.GarbageMark == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.MaxBytes == 0 {
+	if z.Labels == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.CopiedBytes == 0 {
+	if z.MaxBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.CopiedRefBytes == 0 {
+	if z.CopiedBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.HasSeparateRefCredit == false {
+	if z.CopiedRefBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.CopiedTargets == nil {
+	if z.HasSeparateRefCredit == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.RemovedIDs == nil {
+	if z.CopiedTargets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.CopySources == nil {
+	if z.RemovedIDs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.LostLayer == nil {
+	if z.CopySources == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.CreatedBy.IsZero() {
+	if z.LostLayer == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.ReadRepos == nil {
+	if z.CreatedBy.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.TokenKeyID == 0 {
+	if z.ReadRepos == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.IsSelfProtected == false {
+	if z.TokenKeyID == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.SelfProtections == 0 {
+	if z.IsSelfProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.EventlessCount == 0 {
+	if z.SelfProtections == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.DeletedIndex == 0 {
+	if z.EventlessCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Origin == nil {
+	if z.DeletedIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
+	}
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4645,24 +4649,29 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt(o, z.PinCount)
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "RO"
+			o = append(o, 0xa2, 0x52, 0x4f)
+			o = msgp.AppendBytes(o, (z.RootID)[:])
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "A"
 			o = append(o, 0xa1, 0x41)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedAncestors)))
-			for za0002 := range z.PinnedAncestors {
-				o = msgp.AppendBytes(o, (z.PinnedAncestors[za0002])[:])
+			for za0003 := range z.PinnedAncestors {
+				o = msgp.AppendBytes(o, (z.PinnedAncestors[za0003])[:])
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Z"
 			o = append(o, 0xa1, 0x5a)
 			o = msgp.AppendBool(o, z.IsLineageFrozen)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "C"
 			o = append(o, 0xa1, 0x43)
 			o = msgp.AppendBool(o, z.HasClonedTips)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "U"
 			o = append(o, 0xa1, 0x55)
 			if z.GarbageMark == nil {
@@ -4680,35 +4689,35 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.GarbageMark.LastGarbageSeq)
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "L"
 			o = append(o, 0xa1, 0x4c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Labels)))
-			for za0004 := range z.Labels {
-				o = msgp.AppendString(o, z.Labels[za0004])
+			for za0005 := range z.Labels {
+				o = msgp.AppendString(o, z.Labels[za0005])
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "M"
 			o = append(o, 0xa1, 0x4d)
 			o = msgp.AppendInt64(o, z.MaxBytes)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "B"
 			o = append(o, 0xa1, 0x42)
 			o = msgp.AppendInt64(o, z.CopiedBytes)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "R"
 			o = append(o, 0xa1, 0x52)
 			o = msgp.AppendInt64(o, z.CopiedRefBytes)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "SR"
 			o = append(o, 0xa2, 0x53, 0x52)
 			o = msgp.AppendBool(o, z.HasSeparateRefCredit)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "CT"
 			o = append(o, 0xa2, 0x43, 0x54)
 			if z.CopiedTargets == nil {
@@ -4721,31 +4730,31 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "RI"
 			o = append(o, 0xa2, 0x52, 0x49)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedIDs)))
-			for za0005 := range z.RemovedIDs {
-				o, err = z.RemovedIDs[za0005].MarshalMsg(o)
+			for za0006 := range z.RemovedIDs {
+				o, err = z.RemovedIDs[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RemovedIDs", za0005)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
-			// string "CS"
-			o = append(o, 0xa2, 0x43, 0x53)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CopySources)))
-			for za0006 := range z.CopySources {
-				o, err = z.CopySources[za0006].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CopySources", za0006)
+					err = msgp.WrapError(err, "RemovedIDs", za0006)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "CS"
+			o = append(o, 0xa2, 0x43, 0x53)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CopySources)))
+			for za0007 := range z.CopySources {
+				o, err = z.CopySources[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CopySources", za0007)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "X"
 			o = append(o, 0xa1, 0x58)
 			if z.LostLayer == nil {
@@ -4758,45 +4767,45 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "I"
 			o = append(o, 0xa1, 0x49)
 			o = msgp.AppendBytes(o, (z.CreatedBy)[:])
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
-			for za0008 := range z.ReadRepos {
-				o = msgp.AppendBytes(o, (z.ReadRepos[za0008])[:])
+			for za0009 := range z.ReadRepos {
+				o = msgp.AppendBytes(o, (z.ReadRepos[za0009])[:])
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "TK"
 			o = append(o, 0xa2, 0x54, 0x4b)
 			o = msgp.AppendUint32(o, z.TokenKeyID)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.IsSelfProtected)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "SP"
 			o = append(o, 0xa2, 0x53, 0x50)
 			o = msgp.AppendUint8(o, uint8(z.SelfProtections))
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "EC"
 			o = append(o, 0xa2, 0x45, 0x43)
 			o = msgp.AppendUint64(o, z.EventlessCount)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "O"
 			o = append(o, 0xa1, 0x4f)
 			if z.Origin == nil {
@@ -4907,6 +4916,12 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PinCount")
 				return
 			}
+		case "RO":
+			bts, err = msgp.ReadExactBytes(bts, (z.RootID)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "RootID")
+				return
+			}
 		case "A":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -4919,10 +4934,10 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.PinnedAncestors = make([]RepoID, zb0003)
 			}
-			for za0002 := range z.PinnedAncestors {
-				bts, err = msgp.ReadExactBytes(bts, (z.PinnedAncestors[za0002])[:])
+			for za0003 := range z.PinnedAncestors {
+				bts, err = msgp.ReadExactBytes(bts, (z.PinnedAncestors[za0003])[:])
 				if err != nil {
-					err = msgp.WrapError(err, "PinnedAncestors", za0002)
+					err = msgp.WrapError(err, "PinnedAncestors", za0003)
 					return
 				}
 			}
@@ -5002,10 +5017,10 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Labels = make(Labels, zb0005)
 			}
-			for za0004 := range z.Labels {
-				z.Labels[za0004], bts, err = msgp.ReadStringBytes(bts)
+			for za0005 := range z.Labels {
+				z.Labels[za0005], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Labels", za0004)
+					err = msgp.WrapError(err, "Labels", za0005)
 					return
 				}
 			}
@@ -5062,10 +5077,10 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.RemovedIDs = make([]object.ID, zb0006)
 			}
-			for za0005 := range z.RemovedIDs {
-				bts, err = z.RemovedIDs[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.RemovedIDs {
+				bts, err = z.RemovedIDs[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RemovedIDs", za0005)
+					err = msgp.WrapError(err, "RemovedIDs", za0006)
 					return
 				}
 			}
@@ -5081,10 +5096,10 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.CopySources = make([]CopySource, zb0007)
 			}
-			for za0006 := range z.CopySources {
-				bts, err = z.CopySources[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.CopySources {
+				bts, err = z.CopySources[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CopySources", za0006)
+					err = msgp.WrapError(err, "CopySources", za0007)
 					return
 				}
 			}
@@ -5123,10 +5138,10 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.ReadRepos = make([]RepoID, zb0008)
 			}
-			for za0008 := range z.ReadRepos {
-				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0008])[:])
+			for za0009 := range z.ReadRepos {
+				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0009])[:])
 				if err != nil {
-					err = msgp.WrapError(err, "ReadRepos", za0008)
+					err = msgp.WrapError(err, "ReadRepos", za0009)
 					return
 				}
 			}
@@ -5195,15 +5210,15 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Repository) Msgsize() (s int) {
-	s = 3 + 2 + z.State.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Uint8Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.ParentName) + 2 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.IntSize + 2 + msgp.ArrayHeaderSize + (len(z.PinnedAncestors) * (16 * (msgp.ByteSize))) + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
+	s = 3 + 2 + z.State.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Uint8Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.ParentName) + 2 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.IntSize + 3 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.PinnedAncestors) * (16 * (msgp.ByteSize))) + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
 	if z.GarbageMark == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.Uint64Size
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0004 := range z.Labels {
-		s += msgp.StringPrefixSize + len(z.Labels[za0004])
+	for za0005 := range z.Labels {
+		s += msgp.StringPrefixSize + len(z.Labels[za0005])
 	}
 	s += 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 3 + msgp.BoolSize + 3
 	if z.CopiedTargets == nil {
@@ -5212,12 +5227,12 @@ func (z *Repository) Msgsize() (s int) {
 		s += z.CopiedTargets.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0005 := range z.RemovedIDs {
-		s += z.RemovedIDs[za0005].Msgsize()
+	for za0006 := range z.RemovedIDs {
+		s += z.RemovedIDs[za0006].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0006 := range z.CopySources {
-		s += z.CopySources[za0006].Msgsize()
+	for za0007 := range z.CopySources {
+		s += z.CopySources[za0007].Msgsize()
 	}
 	s += 2
 	if z.LostLayer == nil {

@@ -124,6 +124,8 @@ type Repository struct {
 	// PinCount is the number of forks that hold a snapshot of this repository, plus one for its
 	// GarbageMark and for each version that an import pins.
 	PinCount int `msg:"k,omitempty"`
+	// RootID, from cluster version 5, is the GetRootID that a fork inherited, or that a restored repository had.
+	RootID RepoID `msg:"RO,omitzero"`
 	// PinnedAncestors lists what the fork pins besides its parent, which is deleted or was dropped by a forced recovery.
 	PinnedAncestors []RepoID `msg:"A,omitempty"`
 	// IsLineageFrozen is set before the fork releases a pin. From then on it inherits no further layer.
@@ -164,6 +166,18 @@ type Repository struct {
 	DeletedIndex uint64 `msg:"D,omitempty"`
 	// Origin is set if the repository was restored from a backup. It then pins every ancestor itself.
 	Origin *VersionMapping `msg:"O,omitempty"`
+}
+
+// GetRootID returns an id that a repository shares with all its ancestors and descendants, also after a restore.
+// It is zero for a fork from before cluster version 5, and for the forks of one.
+func (r *Repository) GetRootID() RepoID {
+	switch {
+	case !r.RootID.IsZero() || !r.ParentID.IsZero():
+		return r.RootID
+	case r.Origin != nil:
+		return r.Origin.Source.Repo
+	}
+	return r.State.ID
 }
 
 // IsProtected reports whether deleting the repository would remove history that a push cannot.

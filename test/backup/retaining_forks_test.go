@@ -247,6 +247,9 @@ func TestRestore_namesAFlattenedDescendantOfDeletedForks(t *testing.T) {
 		require.True(t, f.isCommitReadable(name, commits[1]))
 		require.NoError(t, f.admin.PurgeRepository(t.Context(), name))
 	}
+	for _, namespace := range []string{"team", "first"} { // They have the same root, the secret, and no live parent.
+		require.NoError(t, f.admin.PurgeRepository(t.Context(), getLevelName(namespace, lastDepth)))
+	}
 	f.waitForNoRetainingFork(pruned)
 }
 
@@ -284,6 +287,7 @@ func TestRestore_countsAFlattenedDescendantInABackupOfAnEarlierRelease(t *testin
 	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"}).Failures)
 	pruned, descendant := getLevelName("copy", 1), getLevelName("copy", lastDepth)
 	tree.RunGit("push", "--force", f.getRemote(pruned), commits[0]+":main")
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), getLevelName("team", lastDepth)))
 	require.Equal(t, 1, f.pruneNow(pruned).RetainingForks)
 	require.Equal(t, []string{descendant}, f.listHolders("copy", commits[1]))
 }

@@ -8,7 +8,6 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/storage/backup"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -72,10 +71,15 @@ func TestPrune_countsTheForkOfAPurgedUnlinkedFork(t *testing.T) {
 	require.Equal(t, 1, f.pruneNow("team/base").RetainingForks)
 }
 
-func TestPrune_knownIssueOmitsAnUnlinkedDescendantThatNamesOnlyOtherNamespaces(t *testing.T) {
+func TestPrune_countsAnUnlinkedDescendantOnlyForItsOwnRoot(t *testing.T) {
 	t.Parallel()
-	_, count := pruneAfterLateRestore(t, []string{"agents/middle", "agents/task"})
-	knownbug.ExpectFailure(t, "retaining_forks omits a descendant in another namespace whose parent there was not restored", func(t require.TestingT) {
-		require.Equal(t, 1, count)
-	})
+	f, count := pruneAfterLateRestore(t, []string{"agents/middle", "agents/task"})
+	require.Equal(t, 1, count)
+
+	tree := testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("agents/unrelated")
+	f.pushFile(tree, "agents/unrelated", inlineBytes)
+	f.pushFile(tree, "agents/unrelated", inlineBytes)
+	tree.RunGit("push", "--force", f.getRemote("agents/unrelated"), "HEAD~:main")
+	require.Zero(t, f.pruneNow("agents/unrelated").RetainingForks)
 }

@@ -139,6 +139,8 @@ type Pin struct {
 	DefaultBranch  string            `msg:"b"`
 	InheritedBytes int64             `msg:"z"`
 	Landing        model.LandingMode `msg:"LM,omitempty"`
+	// RootID is the model.Repository.RootID of the fork. It needs cluster version 5.
+	RootID model.RepoID `msg:"RO,omitzero"`
 	// UpdateSeqs lists the later versions that the fork has pinned.
 	UpdateSeqs []uint64 `msg:"u,omitempty"`
 	// IsDirect is that of the PinClaim that made the pin. Such a pin has no other field but Seq.

@@ -3451,16 +3451,20 @@ func (z *LostLayer) Msgsize() (s int) {
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
-	if z.UpdateSeqs == nil {
+	if z.RootID.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.IsDirect == false {
+	if z.UpdateSeqs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.IsDirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3498,6 +3502,15 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "RO"
+			o = append(o, 0xa2, 0x52, 0x4f)
+			o, err = z.RootID.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "RootID")
+				return
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.UpdateSeqs)))
@@ -3505,7 +3518,7 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.UpdateSeqs[za0001])
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendBool(o, z.IsDirect)
@@ -3568,6 +3581,12 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Landing")
 				return
 			}
+		case "RO":
+			bts, err = z.RootID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RootID")
+				return
+			}
 		case "u":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3607,7 +3626,7 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pin) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size + 3 + z.Landing.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.UpdateSeqs) * (msgp.Uint64Size)) + 2 + msgp.BoolSize
+	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size + 3 + z.Landing.Msgsize() + 3 + z.RootID.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.UpdateSeqs) * (msgp.Uint64Size)) + 2 + msgp.BoolSize
 	return
 }
 

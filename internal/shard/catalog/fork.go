@@ -22,6 +22,9 @@ func (c *Catalog) addPins(command *AddPins) Outcome {
 	var shared *Pin
 	if err == nil {
 		shared = newPin(current)
+		if c.version >= model.ClusterVersion5 {
+			shared.RootID = current.GetRootID()
+		}
 	}
 	pins, addedCount := make([]*Pin, len(command.Forks)), 0
 	for index, fork := range command.Forks {
@@ -110,6 +113,7 @@ func (c *Catalog) finishFork(command *Command) Outcome {
 	fork := *pending
 	fork.Phase = model.Live
 	fork.InheritedBytes = finish.Pin.InheritedBytes
+	fork.RootID = finish.Pin.RootID
 	fork.State.Lineage = finish.Pin.Lineage
 	fork.State.Format = finish.Pin.Format
 	fork.State.DefaultBranch = finish.Pin.DefaultBranch

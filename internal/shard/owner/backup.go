@@ -137,6 +137,9 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 	}
 	if call.Repository != nil {
 		call.Repository.RemovedIDs = nil
+		if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
+			call.Repository.RootID = model.RepoID{}
+		}
 		if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
 			call.Repository.State.Collected.Gaps = nil
 		}

@@ -66,10 +66,13 @@ type retainingResponse struct {
 // scanUnlinkedMethod answers with retainingResponse.Children. It needs cluster version 5.
 var scanUnlinkedMethod = transport.NewMethod[unlinkedCall, retainingResponse](160).WithTimeout(transport.ShortTimeout)
 
-// unlinkedCall asks for the records of Shard that may descend from the repository Name without a pin.
+// unlinkedCall asks for the records of Shard that may descend from a repository without a pin.
 type unlinkedCall struct {
 	Shard model.ShardID
-	Name  string
+	// Namespace pays for the scan.
+	Namespace string
+	// RootID is the model.Repository.GetRootID of that repository.
+	RootID model.RepoID
 	// IsRestored is set if that repository was restored from a backup.
 	IsRestored bool
 }

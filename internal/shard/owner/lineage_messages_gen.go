@@ -518,17 +518,24 @@ func (z *retainingResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *unlinkedCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Shard"
-	o = append(o, 0x83, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+	o = append(o, 0x84, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
 		return
 	}
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
+	// string "Namespace"
+	o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
+	o = msgp.AppendString(o, z.Namespace)
+	// string "RootID"
+	o = append(o, 0xa6, 0x52, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o, err = z.RootID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RootID")
+		return
+	}
 	// string "IsRestored"
 	o = append(o, 0xaa, 0x49, 0x73, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsRestored)
@@ -559,10 +566,16 @@ func (z *unlinkedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Shard")
 				return
 			}
-		case "Name":
-			z.Name, bts, err = msgp.ReadStringBytes(bts)
+		case "Namespace":
+			z.Namespace, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Name")
+				err = msgp.WrapError(err, "Namespace")
+				return
+			}
+		case "RootID":
+			bts, err = z.RootID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RootID")
 				return
 			}
 		case "IsRestored":
@@ -585,6 +598,6 @@ func (z *unlinkedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *unlinkedCall) Msgsize() (s int) {
-	s = 1 + 6 + z.Shard.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 11 + msgp.BoolSize
+	s = 1 + 6 + z.Shard.Msgsize() + 10 + msgp.StringPrefixSize + len(z.Namespace) + 7 + z.RootID.Msgsize() + 11 + msgp.BoolSize
 	return
 }

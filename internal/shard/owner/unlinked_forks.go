@@ -16,7 +16,8 @@ import (
 )
 
 // Pins lead from a repository to all its descendants, unless it or the descendant was restored from a backup. A fork
-// whose parent is not live is then unlinked: it may descend from any repository of its own namespace or its parent's.
+// whose parent is not live is then unlinked: it may descend from any repository with the same root, or from any at all
+// if its root is unknown.
 
 // scannedRecordCost estimates the CPU time of decoding a record.
 const scannedRecordCost = 2 * time.Microsecond
@@ -34,7 +35,8 @@ func isUnknownAncestorID(id model.RepoID) bool { return id == getUnknownAncestor
 func (l leader) listUnlinkedForks(ctx context.Context, repository *model.Repository) (forks []model.RepoID, err error) {
 	var mutex sync.Mutex
 	err = l.service.router.CallEachShard(ctx, func(ctx context.Context, shard model.ShardID) error {
-		call := &unlinkedCall{Shard: shard, Name: repository.Name, IsRestored: repository.Origin != nil}
+		call := &unlinkedCall{Shard: shard, Namespace: model.GetNamespace(repository.Name)}
+		call.RootID, call.IsRestored = repository.GetRootID(), repository.Origin != nil
 		response, err := router.Call(ctx, l.service.router, scanUnlinkedMethod, call)
 		if err == nil {
 			mutex.Lock()
@@ -78,7 +80,7 @@ func (l leader) scanUnlinkedForks(ctx context.Context, call *unlinkedCall) (*ret
 		if len(page) < usagePageSize {
 			break
 		}
-		key := scheduler.NewKey(model.GetNamespace(call.Name) + "/")
+		key := scheduler.NewKey(call.Namespace + "/")
 		if err := limiter.Get().WaitForCPU(ctx, key, usagePageSize*scannedRecordCost); err != nil {
 			return nil, err
 		}
@@ -88,15 +90,12 @@ func (l leader) scanUnlinkedForks(ctx context.Context, call *unlinkedCall) (*ret
 
 // isUnlinked reports whether record may descend from the repository of call without a pin. It caches in parentPhases.
 func (l leader) isUnlinked(ctx context.Context, record *model.Repository, call *unlinkedCall, parentPhases map[model.RepoID]model.Phase) (bool, error) {
-	namespace := model.GetNamespace(call.Name)
 	switch {
-	case record.CreatedAt == 0: // A restore has imported these layers of the repository only for its forks.
-		return record.Name == call.Name, nil
-	case model.GetNamespace(record.Name) != namespace && model.GetNamespace(record.ParentName) != namespace:
+	case record.ParentID.IsZero() || !record.RootID.IsZero() && record.RootID != call.RootID:
 		return false, nil
 	case slices.ContainsFunc(record.PinnedAncestors, isUnknownAncestorID):
 		return true, nil
-	case record.ParentID.IsZero() || record.Origin == nil && !call.IsRestored:
+	case record.Origin == nil && !call.IsRestored:
 		return false, nil
 	}
 	if _, isKnown := parentPhases[record.ParentID]; !isKnown {

@@ -220,7 +220,7 @@ func (c *creation) recordResult(records *tableWriter, result copyResult) error {
 		return result.err
 	}
 	stored := result.repository.SelectBackedUpFields()
-	stored.CopySources = result.sources
+	stored.CopySources, stored.RootID = result.sources, result.repository.GetRootID()
 	c.manifest.RepositoryCount++
 	return records.addEntry(stored.Name, encodeValue(&stored))
 }
