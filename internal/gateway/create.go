@@ -74,11 +74,17 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), s.checkMaxBytes(request.MaxBytes), labelsErr, landingErr, s.checkTokenOptions(c, options)); err != nil {
 		return err
 	}
+	issuedAt, err := s.authority.ReadIssueTime(c.ctx)
+	if err != nil {
+		return err
+	}
 	record, err := s.createRecord(c, request, options)
 	if err != nil {
 		return err
 	}
 	claims := c.claims.DeriveInitialClaims(record)
+	// The owner's record.CreatedAt is only an upper bound, and no token may outlast its revocation.
+	claims.ExpiresAt = min(claims.ExpiresAt, issuedAt+auth.MaxLifetime.Milliseconds())
 	options.applyToClaims(&claims, record.ReadRepos)
 	token, err := s.issueToken(c, claims)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// maxClockSkew keeps a revocation beyond the token's expiry, for nodes whose clock is behind.
+// maxClockSkew keeps a revocation beyond the token's expiry, for requests in progress and nodes whose estimate of the time is behind.
 const maxClockSkew = 24 * time.Hour
 
 var accessLevels = map[string]auth.Access{api.AccessRead: auth.ReadAccess, api.AccessPush: auth.PushAccess, api.AccessWrite: auth.WriteAccess}
@@ -131,7 +131,11 @@ func (s *Server) issueToken(c *call, claims auth.Claims) (string, error) {
 // of a narrower scope.
 func (s *Server) buildClaims(c *call, input *api.TokenRequest) (auth.Claims, error) {
 	lifetime := cmp.Or(time.Duration(input.TTLSeconds)*time.Second, auth.DefaultLifetime)
-	claims := auth.Claims{ExpiresAt: c.claims.LimitExpiry(c.start.UnixMilli(), lifetime), KeyID: s.authority.GetActiveKeyID()}
+	issuedAt, err := s.authority.ReadIssueTime(c.ctx)
+	if err != nil {
+		return auth.Claims{}, err
+	}
+	claims := auth.Claims{ExpiresAt: c.claims.LimitExpiry(issuedAt, lifetime), KeyID: s.authority.GetActiveKeyID()}
 	if (input.Repo == "") == (input.Namespace == "") {
 		return claims, status.Errorf(status.Invalid, "exactly one of the fields repo and namespace is required")
 	}
@@ -182,7 +186,11 @@ func (s *Server) revokeToken(c *call) error {
 		if err != nil || len(decoded) != len(id) || int(model.TokenID(decoded).Shard()) > s.config.Directory.GetShardCount() {
 			return status.Errorf(status.Invalid, `the token id is neither "self" nor the id of a token of this cluster`)
 		}
-		id, expiresAt = model.TokenID(decoded), c.start.Add(auth.MaxLifetime).UnixMilli()
+		now, err := s.authority.Clock.SampleTime(c.ctx)
+		if err != nil {
+			return err
+		}
+		id, expiresAt = model.TokenID(decoded), now.Latest+auth.MaxLifetime.Milliseconds()
 	}
 	if id.IsZero() {
 		return status.Errorf(status.Invalid, "the admin token cannot be revoked; replace it with `gitfleet secret rotate --admin-token-only`")

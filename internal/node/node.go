@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/cluster/clock"
 	"gitfleet/internal/cluster/health"
 	"gitfleet/internal/cluster/keyring"
 	"gitfleet/internal/cluster/multiraft"
@@ -60,6 +61,7 @@ type node struct {
 	auditLog        *auditlog.Log
 	directory       *placement.Directory
 	network         *transport.Network
+	clock           *clock.Clock
 	extents         *filestore.Store
 	cache           *chunkcache.Cache
 	workerMux       *transport.Mux
@@ -120,7 +122,7 @@ func (n *node) applyConfig() (err error) {
 		return fmt.Errorf("read the memory limit: %w", err)
 	}
 	configureRuntime(n.config.CPUCount, n.memory.heapBytes)
-	n.identity = plan.Identity{Name: n.config.Name, Zone: n.config.Zone, StartedAt: time.Now().UnixNano()}
+	n.identity = plan.Identity{Name: n.config.Name, Zone: n.config.Zone}
 	if n.identity.Address, n.identity.URL, err = n.config.getAdvertisedAddresses(); err != nil {
 		return err
 	}
@@ -157,6 +159,7 @@ func (n *node) openNetwork() (err error) {
 	})
 	if err == nil {
 		n.addCloser(n.network.Close)
+		n.clock, n.identity.StartedAt = n.directory.OpenClock(n.network), n.directory.ChooseStartTime()
 	}
 	return err
 }
@@ -215,7 +218,7 @@ func (n *node) openShards() (err error) {
 	n.closers = append(n.closers, n.replicas.Close)
 	n.replicas.RegisterMethods(n.workerMux)
 	n.owner = owner.NewService(owner.Config{
-		Network: n.network, Directory: n.directory, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
+		Network: n.network, Directory: n.directory, Clock: n.clock, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
 		RestoreWindow: n.config.RestoreWindow, UnreachableRetention: n.config.UnreachableRetention, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
 		IsLogBacklogged: n.config.LogOutput.IsBacklogged, AuditLog: n.auditLog,
 	})
@@ -261,7 +264,7 @@ func (n *node) startReplication() (err error) {
 }
 
 func (n *node) startGateway() (err error) {
-	authority := &auth.Authority{ConfirmKeys: n.placement.ConfirmKeys, GetClusterID: n.directory.GetClusterID}
+	authority := &auth.Authority{ConfirmKeys: n.placement.ConfirmKeys, GetClusterID: n.directory.GetClusterID, Clock: n.clock}
 	n.keys.Subscribe(authority.SetKeys)
 	backend := router.New(n.network, n.directory)
 	n.gateway, err = gateway.New(gateway.Config{

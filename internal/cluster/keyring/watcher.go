@@ -36,18 +36,20 @@ const (
 type Watcher struct {
 	path string
 
-	mutex        sync.Mutex
-	keyring      Keyring
-	fileError    string
-	retirements  Retirements
-	connectivity Connectivity
-	usable       UsableKeys
-	subscribers  []func(UsableKeys)
+	mutex sync.Mutex
+	// getEarliestTime returns a time that has certainly passed, in Unix milliseconds.
+	getEarliestTime func() int64
+	keyring         Keyring
+	fileError       string
+	retirements     Retirements
+	connectivity    Connectivity
+	usable          UsableKeys
+	subscribers     []func(UsableKeys)
 }
 
 // NewWatcher reads the secret file at path.
 func NewWatcher(path string) (w *Watcher, err error) {
-	w = &Watcher{path: path, connectivity: Disconnected}
+	w = &Watcher{path: path, connectivity: Disconnected, getEarliestTime: func() int64 { return time.Now().UnixMilli() }}
 	w.keyring, err = ReadFile(path)
 	w.publishKeysLocked()
 	return w, err
@@ -71,6 +73,13 @@ func (w *Watcher) Subscribe(useKeys func(UsableKeys)) {
 	defer w.mutex.Unlock()
 	w.subscribers = append(w.subscribers, useKeys)
 	useKeys(w.usable)
+}
+
+// SetClock replaces the wall clock by which expired keys are dropped. It precedes SetRetirements.
+func (w *Watcher) SetClock(getEarliestTime func() int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.getEarliestTime = getEarliestTime
 }
 
 // SetRetirements returns once the subscribers follow retirements, which the caller does not modify afterwards.
@@ -144,7 +153,7 @@ func selectTrustedKeys(usable []UsableKey, connectivity Connectivity) (trusted [
 }
 
 func (w *Watcher) publishKeysLocked() {
-	now := time.Now()
+	now := time.UnixMilli(w.getEarliestTime())
 	usable := UsableKeys{
 		Secrets:     w.keyring.ListUsableKeys(api.KeyKindSecret, w.retirements, now),
 		AdminTokens: w.keyring.ListUsableKeys(api.KeyKindAdminToken, w.retirements, now),

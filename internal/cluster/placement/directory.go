@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"gitfleet/internal/cluster/clock"
 	"gitfleet/internal/cluster/keyring"
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/cluster/versiongate"
@@ -34,6 +35,8 @@ type Directory struct {
 	needsFullMap atomic.Bool
 	// keys is nil without SetKeyWatcher.
 	keys *keyring.Watcher
+	// clock is nil without OpenClock.
+	clock *clock.Clock
 
 	// mutex serializes changes of view and guards announced.
 	mutex sync.Mutex

@@ -42,7 +42,7 @@ func (s *Service) discoverMap(ctx context.Context) (hasPeerAnswered bool) {
 	if hasSeedAnswered {
 		s.hasReachedSeed.Store(true)
 	}
-	if err := errors.Join(peerErr, seedErr); err != nil && time.Since(time.Unix(0, s.Identity.StartedAt)) > callTimeout && !s.isStopping.Load() {
+	if err := errors.Join(peerErr, seedErr); err != nil && time.Since(time.Unix(0, s.Identity.StartedAt)).Abs() > callTimeout && !s.isStopping.Load() {
 		discoveryWarning.Do(func() { slog.Warn("no placement leader is reachable", "error", err) })
 	}
 	return hasPeerAnswered

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ func (s *Service) RunOnce(ctx context.Context, idempotency *model.Idempotency, o
 		s.fetchMapFromEach(ctx, s.listSampleMembers(), func(*plan.Node) {})
 	}
 	if lookupErr != nil || stored.Key != request.Key {
-		stored = findRequest(&plan.Map{Requests: slices.Concat(s.Directory.updatePendingRequests(), s.getMap().Requests)}, request)
+		stored = s.Directory.findRequest(&plan.Map{Requests: slices.Concat(s.Directory.updatePendingRequests(), s.getMap().Requests)}, request)
 	}
 	if stored.Key == request.Key {
 		if stored.Fingerprint != request.Fingerprint {
@@ -55,7 +56,10 @@ func (s *Service) RunOnce(ctx context.Context, idempotency *model.Idempotency, o
 		err = retryDuringElection(ctx, recordRequest)
 	}
 	if err != nil {
-		request.ExpiresAt = time.Now().Add(requestRetention).UnixMilli()
+		request.ExpiresAt = math.MaxInt64 // The leader that receives the record sets its deadline.
+		if now, err := s.Directory.clock.SampleTime(ctx); err == nil {
+			request.ExpiresAt = now.Latest + requestRetention.Milliseconds()
+		}
 		s.Directory.updatePendingRequests(*request)
 		err = s.Directory.saveMap()
 	}
@@ -72,7 +76,7 @@ func (d *Directory) updatePendingRequests(added ...plan.Request) []plan.Request 
 	var pending []plan.Request
 	seenKeys := map[[16]byte]bool{}
 	for _, request := range slices.Concat(d.pendingRequests, added) {
-		if !seenKeys[request.Key] && time.Now().UnixMilli() < request.ExpiresAt && findRequest(d.view.Load().Map, &request).Key != request.Key {
+		if !seenKeys[request.Key] && d.clock.GetEarliest() < request.ExpiresAt && d.findRequest(d.view.Load().Map, &request).Key != request.Key {
 			pending = append(pending, request)
 		}
 		seenKeys[request.Key] = true
@@ -90,9 +94,9 @@ func (s *Service) recordPendingRequests(ctx context.Context) {
 }
 
 // findRequest returns the record with the key of request, or a zero one.
-func findRequest(m *plan.Map, request *plan.Request) *plan.Request {
+func (d *Directory) findRequest(m *plan.Map, request *plan.Request) *plan.Request {
 	for _, stored := range m.Requests {
-		if stored.Key == request.Key && time.Now().UnixMilli() < stored.ExpiresAt {
+		if stored.Key == request.Key && d.clock.GetEarliest() < stored.ExpiresAt {
 			return &stored
 		}
 	}
@@ -104,18 +108,21 @@ func (s *Service) handleFindRequest(ctx context.Context, request *plan.Request) 
 		return nil, err
 	}
 	err = s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
-		stored = findRequest(current, request)
+		stored = s.Directory.findRequest(current, request)
 		return nil, nil
 	})
 	return stored, err
 }
 
-func (s *Service) handleRecordRequest(_ context.Context, request *plan.Request) (*empty, error) {
+func (s *Service) handleRecordRequest(ctx context.Context, request *plan.Request) (*empty, error) {
 	defer s.leaderSignal.Notify()
-	now := time.Now()
-	request.Time, request.ExpiresAt = now.UnixMilli(), now.Add(requestRetention).UnixMilli()
+	now, err := s.Directory.clock.SampleTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	request.Time, request.ExpiresAt = now.Earliest, now.Latest+requestRetention.Milliseconds()
 	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
-		if stored := findRequest(current, request); stored.Key == request.Key && stored.Fingerprint == request.Fingerprint {
+		if stored := s.Directory.findRequest(current, request); stored.Key == request.Key && stored.Fingerprint == request.Fingerprint {
 			return nil, nil
 		}
 		return current.NewUpdate(nil, nil).AddRequests(*request), nil

@@ -12,11 +12,12 @@ import (
 	"gitfleet/internal/model"
 )
 
-// SetKeyWatcher makes keys follow the retirements of the map, and makes the node report its keys. It precedes Start.
+// SetKeyWatcher makes keys follow the retirements of the map, and makes the node report its keys. It follows OpenClock and precedes Start.
 func (d *Directory) SetKeyWatcher(keys *keyring.Watcher) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.keys = keys
+	keys.SetClock(d.getKeyExpiryTime)
 	keys.SetRetirements(d.view.Load().Retirements)
 }
 
@@ -65,6 +66,7 @@ func (l keyList) getNewestID() string {
 }
 
 // computeRetirements returns the retirements that current lacks, or in which a newer rotation shortens the overlap.
+// now is zero if the time is unknown.
 func computeRetirements(current *plan.Map, reports map[model.NodeID]*report, now time.Time) keyring.Retirements {
 	if current.ClusterVersion < model.ClusterVersion3 {
 		return nil
@@ -84,7 +86,9 @@ func computeRetirements(current *plan.Map, reports map[model.NodeID]*report, now
 	for _, kind := range keyring.Kinds {
 		for id, overlapSeconds := range findReplacedKeys(current, reports, kind) {
 			var expiresAt int64 // Without an overlap, no node's clock matters.
-			if overlapSeconds > 0 {
+			if overlapSeconds > 0 && now.IsZero() {
+				continue // A later round retires the key.
+			} else if overlapSeconds > 0 {
 				expiresAt = now.UnixMilli() + 1000*overlapSeconds
 			}
 			retireKey(id, expiresAt)
@@ -204,7 +208,7 @@ func summarizeKey(m *plan.Map, observed *observation, kind, id string) api.Key {
 	}
 	if expiresAt, isRetired := observed.retirements[id]; isRetired {
 		key.State = api.KeyExpired
-		if time.Now().UnixMilli() < expiresAt {
+		if observed.now < expiresAt {
 			key.State, key.ExpiresAt = api.KeyExpiring, new(time.UnixMilli(expiresAt).UTC())
 		}
 		return key

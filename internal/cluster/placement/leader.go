@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"gitfleet/internal/cluster/clock"
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
@@ -16,6 +17,7 @@ import (
 
 // leaderState is the volatile state of the placement leader.
 type leaderState struct {
+	termClock   clock.TermClock
 	reportMutex sync.Mutex
 	reports     map[model.NodeID]receivedReport
 	reportTerm  uint64
@@ -155,7 +157,7 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 	}
 	shards := listCompletedMoves(current, reports)
 	update := current.NewUpdate(nodes, shards).AddEpochCommits(listNewEpochCommits(current, reports)...)
-	update.Retirements = computeRetirements(current, reports, now)
+	update.Retirements = computeRetirements(current, reports, s.readOverlapStart(term))
 	if version := computeClusterVersion(current, reports); version > current.ClusterVersion.Normalize() {
 		update.ClusterVersion = version
 	} else if len(nodes)+len(shards)+len(update.Retirements)+len(update.EpochCommits) == 0 {

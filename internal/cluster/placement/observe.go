@@ -30,6 +30,8 @@ type observation struct {
 	// clusterVersion and retirements are those of the map, as far as every node that responded acts on them.
 	clusterVersion model.ClusterVersion
 	retirements    map[string]int64
+	// now is the time with which retirements are compared, in Unix milliseconds.
+	now int64
 	// isStopped is set for a node on whose address no process listens.
 	isStopped map[model.NodeID]bool
 	// faults has the reason of each node that refuses calls.

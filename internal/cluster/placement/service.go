@@ -137,6 +137,7 @@ func Start(config Config) *Service {
 	s.tasks.Go(func() { s.runLoop(ctx, s.Receiver.nodeSignal, s.runNodeRound) })
 	s.tasks.Go(func() { s.runLoop(ctx, s.leaderSignal, s.runLeaderRound) })
 	s.tasks.Go(func() { s.runKeyLeaseExtension(ctx) })
+	go s.Directory.clock.Run(ctx, s.isSoleVoter) // Close does not wait for a sample.
 	return s
 }
 

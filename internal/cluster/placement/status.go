@@ -78,6 +78,7 @@ func (s *Service) collectStatus(ctx context.Context) *api.Cluster {
 	}
 	observed := s.observeSections(ctx, view, members)
 	observed.recheckLeaderless(func(nodes []model.NodeID) *observation { return s.observeSections(ctx, view, nodes) })
+	observed.now = s.Directory.getKeyExpiryTime()
 	cache.cluster = summarizeCluster(view.Map, members, observed)
 	cache.cluster.Recovery.Balanced = cache.cluster.Recovery.Balanced && s.leader.balancedVersion.Load() == view.Version
 	return cache.cluster

@@ -3,7 +3,6 @@ package auth
 import (
 	"context"
 	"errors"
-	"time"
 
 	"gitfleet/internal/support/status"
 )
@@ -13,10 +12,10 @@ var errKeyExpired = status.Errorf(status.Unauthenticated, "a rotation of the sec
 // maxUnverifiedCount bounds the requests with an unknown key that wait for ConfirmKeys.
 const maxUnverifiedCount = 32
 
-// AuthenticateToken is AuthenticateRequest, except that it refuses an unknown key only after ConfirmKeys,
+// AuthenticateToken is authenticateNow, except that it refuses an unknown key only after ConfirmKeys,
 // because a rotation that the node has missed may have introduced that key.
 func (a *Authority) AuthenticateToken(ctx context.Context, token string) (Claims, error) {
-	claims, err := a.AuthenticateRequest(token, time.Now())
+	claims, err := a.authenticateNow(ctx, token)
 	if !errors.Is(err, ErrInvalidToken) || a.ConfirmKeys == nil || !hasTokenPrefix(token) {
 		return claims, err
 	}
@@ -28,7 +27,7 @@ func (a *Authority) AuthenticateToken(ctx context.Context, token string) (Claims
 	if _, err := a.ConfirmKeys(context.WithoutCancel(ctx)); err != nil {
 		return Claims{}, err
 	}
-	return a.AuthenticateRequest(token, time.Now())
+	return a.authenticateNow(ctx, token)
 }
 
 // ConfirmTokenKey fails if the key of the token in the Authorization header of an authenticated request has expired
@@ -50,6 +49,6 @@ func (a *Authority) ConfirmTokenKey(ctx context.Context, authorization string) e
 }
 
 func (a *Authority) hasUsableKey(token string) bool {
-	_, err := a.Verify(token, time.Now())
+	_, err := a.VerifyAgain(token)
 	return !errors.Is(err, ErrInvalidToken)
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"gitfleet/internal/cluster/clock"
 	"gitfleet/internal/cluster/keyring"
 	"gitfleet/internal/support/status"
 )
@@ -64,7 +65,9 @@ type Authority struct {
 	ConfirmKeys func(context.Context) (hasWaited bool, err error)
 	// GetClusterID, if it is set, returns the empty string until the node has joined a cluster.
 	GetClusterID func() string
-	keys         atomic.Pointer[keySet]
+	// Clock decides whether a token or its key has expired.
+	Clock *clock.Clock
+	keys  atomic.Pointer[keySet]
 	// unverifiedCount is the number of requests that AuthenticateToken has in ConfirmKeys.
 	unverifiedCount atomic.Int32
 }
@@ -184,7 +187,7 @@ func (a *Authority) ConfirmToken(ctx context.Context, token string) error {
 	}
 	hasWaited, err := a.ConfirmKeys(ctx)
 	if hasWaited && err == nil {
-		_, err = a.AuthenticateRequest(token, time.Now())
+		_, err = a.authenticateNow(ctx, token)
 	}
 	return err
 }

@@ -1,8 +1,6 @@
 package smarthttp
 
 import (
-	"time"
-
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/support/status"
@@ -17,7 +15,7 @@ func (e *exchange) checkPushOptions(commands *protocol.PushRequest) error {
 		return commands.OptionError
 	}
 	token, _ := auth.ParseAuthorization(e.request.Authorization)
-	claims, err := e.Authority.Verify(token, time.Now())
+	claims, err := e.Authority.VerifyAgain(token)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ type Command struct {
 	// Version is the cluster version at which the command was proposed, and the first byte of its
 	// entry. Apply branches on it, never on a node's own version, so that replicas agree.
 	Version model.ClusterVersion `msg:"-"`
-	// Time is the proposer's clock in Unix milliseconds.
+	// Time is the cluster's time in Unix milliseconds: its upper bound, or for Expire its lower bound.
 	Time int64 `msg:"t,omitempty"`
 	// Attempts lists the client requests that the command carries out.
 	Attempts    []model.Attempt    `msg:"a,omitempty"`

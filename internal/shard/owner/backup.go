@@ -111,7 +111,11 @@ func (l leader) beginImport(ctx context.Context, call *backupapi.BeginCall) (*ba
 		command.ID.Repo = model.NewRepoID(l.shard.id)
 		command.Create = &model.Repository{State: model.RepoState{ID: command.ID.Repo}, Name: call.Name, Phase: model.Importing}
 		if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
-			command.Create.CopiedTargets = &model.TargetList{RestoredAt: l.readClock().latest}
+			now, err := l.readClock()
+			if err != nil {
+				return nil, err
+			}
+			command.Create.CopiedTargets = &model.TargetList{RestoredAt: now.Latest}
 		}
 		response.Import = &command.ID
 	}

@@ -33,6 +33,10 @@ import (
 // gateways or placement. It is their model.Directory. A shard has one or two voters, so that a
 // busy machine cannot cause a demotion.
 type testCluster struct {
+	// clockPeers lists the nodes that compare their clocks. Without it, each follows the wall clock.
+	clockPeers []model.NodeID
+	// clockErrors has the error of each wall clock at the start of its node.
+	clockErrors map[model.NodeID]time.Duration
 	transporttest.Cluster
 	t *testing.T
 	// voters has the voters of shard 1, shard 2 and so on.
@@ -127,6 +131,7 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 	replicas, err := replica.Open(replica.Config{DataDirectory: n.directory, Network: n.network, Directory: c, Workers: workers, Extents: n.extents, Disk: disk})
 	require.NoError(t, err)
 	n.Service = NewService(Config{
+		Clock:              c.openClock(n.network),
 		MaxRepositoryBytes: 1 << 30, Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: disk,
 		RestoreWindow: c.retention, UnreachableRetention: c.retention, IsLogBacklogged: c.isLogBacklogged.Load, stepHook: c.stepHook,
 	})

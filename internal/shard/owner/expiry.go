@@ -14,10 +14,13 @@ import (
 // extents. Unlike runMaintenance it calls no other shard, so an unavailable one cannot delay it.
 func (s *shard) runExpiry() {
 	s.runLeaderLoop("expiry", s.observer.expirySignal, func(l leader) (time.Duration, error) {
+		if _, err := l.readClock(); err != nil {
+			return 0, err
+		}
 		// An expiry that is scheduled after expireRows has read the catalog must signal the loop.
-		s.observer.expiryCheckTime.Store(time.Now().Add(maintenanceInterval).UnixMilli())
+		s.observer.expiryCheckTime.Store(l.getEarliestTime() + maintenanceInterval.Milliseconds())
 		interval, err := l.expireRows()
-		s.observer.expiryCheckTime.Store(time.Now().Add(interval).UnixMilli())
+		s.observer.expiryCheckTime.Store(l.getEarliestTime() + interval.Milliseconds())
 		if isDue, _ := replica.QueryCatalog(s.replica, (*catalog.Catalog).NeedsCollection); isDue && err == nil {
 			_, err = l.propose(&catalog.Command{Collect: true})
 			return 0, err
@@ -45,10 +48,11 @@ func (l leader) expireRows() (time.Duration, error) {
 	if err != nil || next == 0 && !needsConfirmation {
 		return maintenanceInterval, err
 	}
-	now := l.readClock().earliest
-	if now == 0 {
-		return retryInterval, nil
+	bounds, err := l.readClock()
+	if err != nil {
+		return 0, err
 	}
+	now := bounds.Earliest
 	if now < next && !needsConfirmation {
 		return time.Duration(min(next-now, maintenanceInterval.Milliseconds())) * time.Millisecond, nil
 	}
@@ -60,7 +64,11 @@ func (l leader) expireRows() (time.Duration, error) {
 	if l.service.config.IsLogBacklogged() {
 		return retryInterval, nil
 	}
-	outcome, err := l.propose(&catalog.Command{Time: now, Expire: true, RestoreWindow: l.service.getRestoreWindow()})
+	command := &catalog.Command{Time: now, Expire: true, RestoreWindow: l.service.getRestoreWindow()}
+	if command.RestoreWindow > 0 {
+		command.RestoreWindow += bounds.Latest - now // Like every deadline, the window counts from the upper bound.
+	}
+	outcome, err := l.propose(command)
 	l.auditExpiry(outcome, "applied")
 	return 0, err
 }

@@ -42,7 +42,6 @@ func TestExpiry_isPostponedWhileLogIsBacklogged(t *testing.T) {
 	c.isLogBacklogged.Store(true)
 	l := c.startNode(1).waitForLeader(1)
 	id := addRecord(t, l, model.Repository{ExpiresAt: 1})
-	waitUntil(t, func() bool { return l.readClock().earliest != 0 })
 	_, err := l.expireRows()
 	require.NoError(t, err)
 	nextExpiry, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetNextExpiry)

@@ -9,14 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
-	"gitfleet/internal/worker/actorapi"
 )
 
 // refuseProposals returns a stepHook that refuses each catalog.Command in which field is set.
@@ -193,20 +191,4 @@ func TestCheckRejections_failsOnlyAPushOfWhichNothingWasApplied(t *testing.T) {
 			require.Contains(t, string(response.Result), protocol.PossibleCopyReason)
 		}
 	}
-}
-
-func TestSampleClocks_ignoresOneWrongClockOfThree(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, []model.NodeID{1, 2, 3})
-	n := c.startNodeWithoutMethods(1)
-	for index, network := range []*transport.Network{n.network, c.StartNetwork(t, 2), c.StartNetwork(t, 3)} {
-		clockMethod.Handle(network.Mux(), func(context.Context, *actorapi.Empty) (*unixMilliseconds, error) {
-			return &[]unixMilliseconds{200, 900, 100}[index], nil
-		})
-	}
-	l := leader{service: n.Service, group: n.host.GetGroup(1)}
-	waitUntil(t, func() bool { // A call can time out on a busy machine.
-		sample, _ := l.sampleClocks(t.Context())
-		return sample == timeRange{earliest: 200, latest: 200}
-	})
 }

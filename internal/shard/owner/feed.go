@@ -199,9 +199,13 @@ func fillFeedPage(page *shardapi.FeedPage, c *catalog.Catalog, namespace string,
 // which a full feed may remove before the next call. For StartNow it skips only events that were committed
 // before it returns, so a wrong clock cannot hide a push that follows the start of the stream.
 func (l leader) startFeed(ctx context.Context, call *shardapi.FeedCall) (*shardapi.FeedPage, error) {
-	page, startTime := &shardapi.FeedPage{Next: call.Cursor}, time.Now().UnixMilli()
+	start, err := l.readClock()
+	if err != nil {
+		return nil, err
+	}
+	page := &shardapi.FeedPage{Next: call.Cursor}
 	l.shard.observer.feeds.registerReader()
-	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+	err = l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
 		switch oldest, newest := c.GetFeedBounds(call.Namespace); call.Start {
 		case shardapi.StartAtOldest:
 			page.Next = oldest
@@ -217,7 +221,7 @@ func (l leader) startFeed(ctx context.Context, call *shardapi.FeedCall) (*sharda
 	wait.Sleep(ctx, feedStartDelay)
 	return page, l.replica.ViewCatalog(func(c *catalog.Catalog) error {
 		for position, event := range c.ListFeed(call.Namespace, page.Next.Position) {
-			if event.Time > startTime {
+			if event.Time > start.Latest {
 				break
 			}
 			page.Next.Position = position

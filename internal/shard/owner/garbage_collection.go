@@ -36,8 +36,10 @@ type runningCollection struct {
 func (s *shard) runHousekeeping() {
 	s.runLeaderLoop("housekeeping", s.observer.housekeepingSignal, func(l leader) (time.Duration, error) {
 		interval := min(max(l.service.config.UnreachableRetention, retryInterval), maintenanceInterval)
-		// The local clock only selects tasks. collectGarbage asks a quorum whether a mark is old enough.
-		maxMarkTime := max(time.Now().Add(-l.service.config.UnreachableRetention).UnixMilli(), 0)
+		if _, err := l.readClock(); err != nil { // A node that has just started has no estimate yet.
+			return 0, err
+		}
+		maxMarkTime := max(l.readExpiryTime(), 0)
 		var failure error
 		for cursor := (catalog.HousekeepingTask{}); ; {
 			tasks, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []catalog.HousekeepingTask {
@@ -86,7 +88,7 @@ func (l leader) markGarbage(id model.RepoID) (err error) {
 
 // readExpiryTime returns the latest time from which the retention of unreachable objects has certainly passed.
 func (l leader) readExpiryTime() int64 {
-	return l.readClock().earliest - l.service.config.UnreachableRetention.Milliseconds()
+	return l.getEarliestTime() - l.service.config.UnreachableRetention.Milliseconds()
 }
 
 func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall) (*shardapi.CollectResponse, error) {

@@ -2,7 +2,6 @@ package owner
 
 import (
 	"context"
-	"time"
 
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/limiter"
@@ -73,7 +72,11 @@ func (l leader) hasTermEnded() bool {
 // propose commits command and returns its outcome, or the outcome's error.
 func (l leader) propose(command *catalog.Command) (catalog.Outcome, error) {
 	if command.Time == 0 {
-		command.Time = time.Now().UnixMilli()
+		now, err := l.readClock()
+		if err != nil {
+			return catalog.Outcome{}, err
+		}
+		command.Time = now.Latest
 	}
 	if err := command.SetVersion(l.service.config.Directory.GetClusterVersion()); err != nil {
 		return catalog.Outcome{}, err

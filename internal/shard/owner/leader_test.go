@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,7 +13,6 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
-	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
 
@@ -162,40 +160,4 @@ func TestOwner_checksIdentityAndRevocationInEveryRequest(t *testing.T) {
 	create.Request.Target.TokenID = revoked
 	require.Equal(t, status.Unauthenticated, getCallCode(n, shardapi.Create, create))
 	require.Equal(t, status.Unauthenticated, getCallCode(n, shardapi.List, &shardapi.ListCall{Shards: []model.ShardID{1}, Limit: 9, Token: revoked}))
-}
-
-func TestExpiry_followsTheClocksOfAMajority(t *testing.T) {
-	t.Parallel()
-	for name, offset := range map[string]time.Duration{"behind": -time.Hour, "ahead": time.Hour, "silent": 0} {
-		t.Run("follower is "+name, func(t *testing.T) {
-			t.Parallel()
-			c := newTestCluster(t, []model.NodeID{1, 2})
-			n, follower := c.startNode(1), c.startNodeWithoutMethods(2)
-			if offset != 0 {
-				clockMethod.Handle(follower.network.Mux(), func(context.Context, *actorapi.Empty) (*unixMilliseconds, error) {
-					return new(unixMilliseconds(time.Now().Add(offset).UnixMilli())), nil
-				})
-			}
-			l := n.takeLeadership(follower)
-			waitUntil(t, func() bool { return offset == 0 || l.readClock().earliest != 0 })
-
-			// Only one of the two clocks has passed this time.
-			expiresAt := time.Now().Add(offset/2 - time.Minute).UnixMilli()
-			requireCommand(t, l, catalog.Command{Create: &model.Repository{State: model.RepoState{ID: model.NewRepoID(1)}, Name: "a/b", ExpiresAt: expiresAt}})
-			requireCommand(t, l, catalog.Command{Create: &model.Repository{State: model.RepoState{ID: model.NewRepoID(1)}, Name: "a/expired", ExpiresAt: 1}})
-			_, err := l.expireRows()
-			require.NoError(t, err)
-			n.getState(shardapi.Target{Name: "a/b"})
-
-			create := newCreateCall("a/ttl")
-			create.Request.TTLSeconds = 600
-			if offset == 0 {
-				require.Equal(t, status.Unavailable, getCallCode(n, shardapi.Create, create))
-				return
-			}
-			minExpiry := time.Now().Add(max(offset, 0) + 599*time.Second).UnixMilli()
-			requireCall(n, shardapi.Create, create)
-			require.Greater(t, requireCall(n, shardapi.Get, &create.Request.Target).ExpiresAt, minExpiry)
-		})
-	}
 }

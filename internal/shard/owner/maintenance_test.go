@@ -45,7 +45,6 @@ func startLeaderInDirectory(t *testing.T, directory string, handleUnpin func(con
 	cluster := &transporttest.Cluster{Replicas: []model.NodeID{1}}
 	network := cluster.StartNetwork(t, 1)
 	unpinMethod.Handle(network.Mux(), handleUnpin)
-	clockMethod.Handle(network.Mux(), readWallClock)
 	extents, err := filestore.Open(filepath.Join(directory, "blobs"), network, cluster)
 	require.NoError(t, err)
 	t.Cleanup(extents.Close)

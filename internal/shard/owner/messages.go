@@ -17,7 +17,6 @@ var (
 	checkForkMethod = transport.NewMethod[checkForkCall, checkForkResponse](112).WithTimeout(transport.ShortTimeout)
 	pinUpdateMethod = transport.NewMethod[pinCall, pinResponse](192).WithTimeout(transport.WorkTimeout)
 	readForksMethod = transport.NewMethod[readForksCall, shardapi.Repositories](193).WithTimeout(transport.ShortTimeout)
-	clockMethod     = transport.NewMethod[actorapi.Empty, unixMilliseconds](114).WithTimeout(transport.ShortTimeout)
 
 	recordDerivationMethod   = transport.NewMethod[derivationCall, actorapi.Empty](187).WithTimeout(transport.ShortTimeout)
 	appendEventsMethod       = transport.NewMethod[appendEventsCall, appendEventsResponse](204).WithTimeout(transport.ShortTimeout)
@@ -79,5 +78,3 @@ type readForksCall struct {
 }
 
 func (c *readForksCall) FindShard(int) model.ShardID { return c.Forks[0].Shard() }
-
-type unixMilliseconds int64

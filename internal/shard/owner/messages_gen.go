@@ -937,31 +937,3 @@ func (z *readForksCall) Msgsize() (s int) {
 	}
 	return
 }
-
-// MarshalMsg implements msgp.Marshaler
-func (z unixMilliseconds) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendInt64(o, int64(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *unixMilliseconds) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 int64
-		zb0001, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = unixMilliseconds(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z unixMilliseconds) Msgsize() (s int) {
-	s = msgp.Int64Size
-	return
-}

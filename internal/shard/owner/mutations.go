@@ -25,7 +25,7 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	if err := l.service.config.Disk.CheckOwnerSpace(diskspace.MinForWrites); err != nil {
 		return nil, err
 	}
-	now, err := l.readExpiryBase(request.TTLSeconds)
+	now, err := l.readClock()
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 			DefaultBranch: request.DefaultBranch, DenyForcePush: request.DenyForcePush, Landing: request.Landing,
 		},
 		Name: request.Target.Name, ReadOnly: request.ReadOnly, Labels: request.Labels, ReadRepos: request.ReadRepos, MaxBytes: request.MaxBytes,
-		CreatedAt: now, ExpiresAt: catalog.ComputeExpiry(now, request.TTLSeconds),
+		CreatedAt: now.Latest, ExpiresAt: catalog.ComputeExpiry(now.Latest, request.TTLSeconds),
 	}
 	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
 		repository.CreatedBy = request.Target.TokenID
@@ -49,7 +49,7 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	if request.Parent != nil {
 		return l.createFork(ctx, call, repository)
 	}
-	return l.proposeAttempt(l.requireToken(&catalog.Command{Time: now, Create: repository}, &request.Target), call.Attempt, request.Idempotency)
+	return l.proposeAttempt(l.requireToken(&catalog.Command{Time: now.Latest, Create: repository}, &request.Target), call.Attempt, request.Idempotency)
 }
 
 // limitFork keeps a fork from outliving or outgrowing the repository whose token makes it.
@@ -99,10 +99,6 @@ func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 	}
 	if idempotencyRecord != nil {
 		return &shardapi.WriteResponse{Result: idempotencyRecord, Index: call.Attempt.BaseIndex, IsReplay: true}, nil
-	}
-	command.Time, err = l.readExpiryBase(call.Settings.GetTTLSeconds())
-	if err != nil {
-		return nil, err
 	}
 	return l.proposeAttempt(l.requireToken(command, &call.Target), call.Attempt, call.Idempotency)
 }

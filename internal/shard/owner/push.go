@@ -131,7 +131,7 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 		return err
 	}
 	request := &actorapi.PrepareRequest{Repo: l.getCurrentState(repository), SizeBytes: repository.SizeBytes, ClusterVersion: l.service.config.Directory.GetClusterVersion()}
-	request.KeepsLineage = l.isFlatteningRefused(repository)
+	request.KeepsLineage, request.Time = l.isFlatteningRefused(repository), l.getEarliestTime()
 	batch = l.dropCopies(&request.Repo, batch)
 	if len(batch) == 0 {
 		return nil

@@ -128,7 +128,11 @@ func (l leader) copyRevocations(ctx context.Context, source model.ShardID) error
 }
 
 func (l leader) restoreRevocations(tokens []model.TokenID) error {
-	expiresAt := l.readClock().latest + restoredRevocationLifetime.Milliseconds()
+	now, err := l.readClock()
+	if err != nil {
+		return err
+	}
+	expiresAt := now.Latest + restoredRevocationLifetime.Milliseconds()
 	var group errgroup.Group
 	for _, token := range tokens {
 		group.Go(func() error {

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"gitfleet/internal/cluster/clock"
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/cluster/transport"
@@ -48,6 +49,7 @@ const (
 type Config struct {
 	Network   *transport.Network
 	Directory model.Directory
+	Clock     *clock.Clock
 	Replicas  *replica.Store
 	Workers   *worker.Pool
 	Chunks    *chunkcache.Cache
@@ -157,7 +159,6 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	s.handleListCalls(host)
 	s.handleBackupCalls()
 	shardapi.ListHotRepositories.Handle(network.Mux(), s.requests.listHighestRates)
-	clockMethod.Handle(network.Mux(), readWallClock)
 	network.HandleHTTP("POST "+shardapi.ContentPath, transport.StreamHandler(s.serveContent))
 }
 

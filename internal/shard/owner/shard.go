@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"gitfleet/internal/cluster/clock"
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/replica"
@@ -24,7 +25,7 @@ type shard struct {
 	recoverySignal wait.Signal
 	// enteredTerm is the last term in which enterEpoch succeeded.
 	enteredTerm atomic.Uint64
-	clock       quorumClock
+	clock       clock.TermClock
 	writes      writeQueues
 	pins        pinBatcher
 	outbox      atomic.Pointer[outbox]

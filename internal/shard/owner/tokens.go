@@ -33,11 +33,10 @@ func checkTargetToken(c *catalog.Catalog, target *shardapi.Target) error {
 	return err
 }
 
-// checkPushGracePeriod fails if the token of target expired more than pushGracePeriod ago,
-// by this node's clock and by those of a majority.
+// checkPushGracePeriod fails if the token of target expired more than pushGracePeriod ago.
 func (l leader) checkPushGracePeriod(target *shardapi.Target) error {
 	deadline := target.TokenExpiresAt + pushGracePeriod.Milliseconds()
-	if target.TokenExpiresAt == 0 || time.Now().UnixMilli() <= deadline || l.readClock().earliest <= deadline {
+	if target.TokenExpiresAt == 0 || l.getEarliestTime() <= deadline {
 		return nil
 	}
 	return status.Errorf(status.Unauthenticated, "token %s expired more than %v before the end of the push", target.TokenID, pushGracePeriod)

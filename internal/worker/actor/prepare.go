@@ -70,6 +70,9 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if request.Time != 0 {
+		d.effect.Time = request.Time
+	}
 	defer runtime.KeepAlive(d)
 	defer d.histories.release()
 	if err := h.checkSize(request.Repo.ID, committed, request.SizeBytes); err != nil {

@@ -115,6 +115,8 @@ type PrepareRequest struct {
 	SizeBytes int64
 	// ClusterVersion selects the formats of the effect.
 	ClusterVersion model.ClusterVersion
+	// Time is that of the events and of the commits that the actor makes, in Unix milliseconds. With 0, the worker reads its own clock.
+	Time int64
 	// KeepsLineage is that of StageRequest. The mutations then wait for no flattening.
 	KeepsLineage bool
 }

@@ -2685,9 +2685,9 @@ func (z *Payload) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Repo"
-	o = append(o, 0x85, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x86, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -2713,6 +2713,9 @@ func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ClusterVersion")
 		return
 	}
+	// string "Time"
+	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendInt64(o, z.Time)
 	// string "KeepsLineage"
 	o = append(o, 0xac, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
 	o = msgp.AppendBool(o, z.KeepsLineage)
@@ -2774,6 +2777,12 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ClusterVersion")
 				return
 			}
+		case "Time":
+			z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
 		case "KeepsLineage":
 			z.KeepsLineage, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2798,7 +2807,7 @@ func (z *PrepareRequest) Msgsize() (s int) {
 	for za0001 := range z.Mutations {
 		s += z.Mutations[za0001].Msgsize()
 	}
-	s += 10 + msgp.Int64Size + 15 + z.ClusterVersion.Msgsize() + 13 + msgp.BoolSize
+	s += 10 + msgp.Int64Size + 15 + z.ClusterVersion.Msgsize() + 5 + msgp.Int64Size + 13 + msgp.BoolSize
 	return
 }
 
