@@ -26,6 +26,8 @@ type node struct {
 	tickInterval, meanSyncLatency time.Duration
 	// Until diskFailsUntil no sync completes and every checkpoint fails.
 	diskFailsUntil time.Duration
+	// wallError is the wall clock minus the true time, in milliseconds.
+	wallError int64
 }
 
 func (n *node) String() string { return n.name }
@@ -39,6 +41,7 @@ type process struct {
 	isSyncing    bool
 	hasHoldTimer bool
 	pausedUntil  time.Duration
+	clock        clockState
 	forgers      map[model.NodeID]*reportForger
 }
 

@@ -41,12 +41,16 @@ const (
 	ExemptRemovedVoter      Bug = "exempt_removed_voter"
 	StopBeforeDemotion      Bug = "stop_before_demotion"
 	NeverRelay              Bug = "never_relay"
+	// StartDeadlinesFromOwnClock needs Options.StepsClock.
+	StartDeadlinesFromOwnClock Bug = "start_deadlines_from_own_clock"
 )
 
 // Options selects a history.
 type Options struct {
 	Seed uint64
 	Bug  Bug
+	// StepsClock adds steps of one wall clock, and requests that start deadlines.
+	StepsClock bool
 	// Trace, if not nil, receives a line for each fault and change of role.
 	Trace io.Writer
 }
@@ -120,6 +124,9 @@ func Run(options Options) (counters Counters, err error) {
 	s.startCluster(drawElement(s, 3, 4, 4, 5, 6), drawElement(s, time.Millisecond, 10*time.Millisecond, 80*time.Millisecond))
 	s.startFaults()
 	s.startWorkload()
+	if s.StepsClock {
+		s.startClockSteps()
+	}
 	s.runFor(faultDuration)
 	s.endFaults()
 	s.checkFinalState()
