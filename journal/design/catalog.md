@@ -30,6 +30,8 @@ that the deleted links of a chain are collected only when its last descendant is
 
 ## Expiry uses a quorum of clocks
 
+Superseded by [the cluster's time](cluster-time.md).
+
 A TTL needs a clock, and a leader whose clock jumps a year ahead would delete every
 repository that has one. The leader therefore samples its voters' clocks every 30 s. Expiry
 times count from a value that a majority does not exceed, and are compared with one that

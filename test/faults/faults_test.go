@@ -83,6 +83,9 @@ var faults = map[string]func(*harness){
 	"pause-all":           (*harness).pauseAllNodes,
 	"restart-half":        (*harness).restartHalf,
 	"sole-pack-holder":    (*harness).stopSolePackHolder,
+	"clock-behind":        stepOwnerClock(-1),
+	"clock-ahead":         stepOwnerClock(1),
+	"clock-and-failover":  (*harness).stepClockDuringFailover,
 	"combined":            (*harness).combineFaults,
 }
 
