@@ -23,6 +23,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Chunked rows](design/chunked-rows.md)
 - [The cost between accept and the router](design/client-path.md)
 - [Small operations during clones](design/clone-pacing.md)
+- [Every deadline follows the cluster's time](design/cluster-time.md)
 - [Upgrades and the cluster version](design/cluster-version.md)
 - [More repositories than fit in memory](design/cold-repositories.md)
 - [Compaction and flattening](design/compaction-and-flattening.md)
