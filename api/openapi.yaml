@@ -350,6 +350,7 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/Revision" }
         - { $ref: "#/components/parameters/Path" }
+        - { name: prefix, in: query, description: "Precedes each path, as in git archive --prefix. End it with a slash for a top-level directory.", schema: { type: string } }
       responses:
         "200":
           description: The streamed archive.

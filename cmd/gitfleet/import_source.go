@@ -8,6 +8,9 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"gitfleet/api"
+	"gitfleet/internal/git/protocol"
 )
 
 const branchPrefix = "refs/heads/"
@@ -41,6 +44,10 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 	if err != nil {
 		return nil, err
 	}
+	exclusions, err := s.excludeMisleadingRefs(refs, options.existing)
+	if err != nil {
+		return nil, err
+	}
 	head, err := s.readSourceHead(directory)
 	if err != nil {
 		return nil, err
@@ -52,7 +59,8 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 	if !utf8.ValidString(branch) {
 		return nil, fmt.Errorf("the name of the default branch %q is not UTF-8: pass --default-branch with another branch", branch)
 	}
-	var refspecs, revisions []string
+	var revisions []string
+	refspecs := exclusions
 	for _, prefix := range importedRefPrefixes {
 		refspecs, revisions = append(refspecs, prefix+"*:"+prefix+"*"), append(revisions, "--glob="+prefix+"*")
 	}
@@ -81,6 +89,28 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 		}
 	}
 	return &importSource{directory: directory, objectFormat: fields[0], defaultBranch: branch, refs: refs, refspecs: refspecs}, nil
+}
+
+// excludeMisleadingRefs removes from refs the names that the server would refuse to create, and returns
+// their negative refspecs. existing is the repository to refresh, or nil.
+func (s *session) excludeMisleadingRefs(refs map[string]string, existing *api.Repository) (refspecs []string, err error) {
+	for _, name := range slices.Sorted(maps.Keys(refs)) {
+		meaning := protocol.FindMisleadingMeaning(name)
+		if meaning == "" {
+			continue
+		}
+		if existing != nil {
+			if id, err := s.findRefID(existing.Name, name); err != nil {
+				return nil, err
+			} else if id != "" {
+				continue
+			}
+		}
+		s.printProgress("Not imported: %s at %s, because Git clients read its short name as %s. Rename it to import it.", name, refs[name], meaning)
+		delete(refs, name)
+		refspecs = append(refspecs, "^"+name)
+	}
+	return refspecs, nil
 }
 
 // readSourceRefs returns the ids of the imported refs, and the names of the others.

@@ -20,7 +20,7 @@ const (
 	maxBytesHelp      = "limit on the repository's own bytes, such as 500MB; 0 is the cluster's default"
 	landingHelp       = "how a push to refs/land/BRANCH joins a branch that has moved: merge or rebase"
 	readOnlyHelp      = "reject every push"
-	denyForcePushHelp = "reject pushes that rewind or delete a branch"
+	denyForcePushHelp = "reject pushes that rewind or delete any ref, or move a tag"
 )
 
 func newRepoCommand() *cobra.Command {

@@ -34,11 +34,12 @@ func newClientCommand(usage, summary string, run func(s *session, arguments []st
 	// Only these flags have variables. A stray GITFLEET_NAMESPACE must not select what is deleted.
 	flags := pflag.NewFlagSet("connection", pflag.ContinueOnError)
 	command := &cobra.Command{
-		Use:   usage,
-		Short: summary,
-		Args:  checkArguments,
+		Use:         usage,
+		Short:       summary,
+		Args:        checkArguments,
+		Annotations: map[string]string{callsAPIAnnotation: "true"},
 		PreRunE: func(command *cobra.Command, _ []string) error {
-			if err := checkRestrictingFlags(command.Flags()); err != nil {
+			if err := checkEmptyInput(command.Flags()); err != nil {
 				return err
 			}
 			return applyVariables(flags)
@@ -62,17 +63,6 @@ func newClientCommand(usage, summary string, run func(s *session, arguments []st
 	command.Flags().AddFlagSet(flags)
 	command.Flags().BoolVar(&s.printsJSON, "json", false, "print the result as JSON")
 	return command
-}
-
-// checkRestrictingFlags refuses an empty value of the flags whose absence removes a restriction, or selects
-// another branch or token. Such a value usually comes from an unset variable.
-func checkRestrictingFlags(flags *pflag.FlagSet) error {
-	for _, name := range []string{"ref", "commit", "access", "from", "branch", "expected-tip", "token"} {
-		if flags.Changed(name) && flags.Lookup(name).Value.String() == "" {
-			return fmt.Errorf("--%s is empty: set a value, or omit the flag", name)
-		}
-	}
-	return nil
 }
 
 func checkArguments(command *cobra.Command, arguments []string) error {

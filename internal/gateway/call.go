@@ -104,7 +104,7 @@ func (s *Server) validateCall(c *call, route *route) error {
 	if err := c.authorizePath(route.permission); err != nil {
 		return err
 	}
-	return c.parseQuery(route.parameters)
+	return cmp.Or(c.parseQuery(route.parameters), checkConditionHeaders(c.request.Header))
 }
 
 func (s *Server) serveRoute(c *call, route *route) error {
@@ -133,6 +133,9 @@ func (s *Server) serveRoute(c *call, route *route) error {
 	}
 	c.reservation = s.admission.NewReservation(c.ctx, key)
 	defer c.reservation.Release()
+	if err := c.refuseBodyFields(); err != nil {
+		return err
+	}
 	if route.class == nil {
 		c.saveAuditRecord()
 		return route.handler(c)
@@ -195,12 +198,7 @@ func (c *call) parseQuery(parameters string) (err error) {
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return status.Errorf(status.Invalid, "parse query: %v", err)
 	}
-	for name := range c.query {
-		if known := strings.Fields(parameters); !slices.Contains(known, name) {
-			return status.Errorf(status.Invalid, "unknown query parameter %.80q: expected one of %q", name, known)
-		}
-	}
-	return nil
+	return checkQuery(c.query, parameters)
 }
 
 // parseFlag returns the value of a Boolean query parameter, which defaults to false.

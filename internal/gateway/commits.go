@@ -174,7 +174,9 @@ func (s *Server) buildCommit(c *call, target shardapi.Target, input *api.CommitR
 }
 
 func convertPushResult(update model.RefUpdate, result *model.PushResult) error {
-	switch reason := cmp.Or(result.Rejections...); {
+	switch reason, nameErr := cmp.Or(result.Rejections...), protocol.ValidateNewRefName(update.Name); {
+	case nameErr != nil && reason == nameErr.Error():
+		return markInvalid(nameErr)
 	case result.UnpackError != "":
 		return status.Errorf(status.Invalid, "the commit was rejected: %s", result.UnpackError)
 	case reason == "":

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"gitfleet/internal/gateway/httpserver"
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
@@ -68,6 +69,10 @@ func (s *Server) getRawFile(c *call) error {
 }
 
 func (s *Server) getArchive(c *call) error {
+	if c.query.Get("prefix") != "" && s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
+		// An owner of cluster version 4 would ignore the parameter.
+		return status.Errorf(status.Unavailable, "prefix requires cluster version 5; finish upgrading every node")
+	}
 	response, err := s.openContent(c, "/archive")
 	if err != nil {
 		return err

@@ -27,12 +27,9 @@ const (
 // decodeBody reads the JSON body into the struct that input points to. It ignores the
 // Content-Type header, and treats an empty body as an empty object.
 func (c *call) decodeBody(input any, limit int64) error {
-	body, err := c.reservation.ReadBody(c.ctx, openBody(c.ctx, c.writer, c.request), c.request.ContentLength, limit)
+	body, err := c.readBody(limit)
 	if err != nil {
 		return err
-	}
-	if int64(len(body)) > limit {
-		return status.Errorf(status.LimitExceeded, "the request body exceeds the limit of %d bytes", limit)
 	}
 	if err := c.confirmTokenKey(); err != nil {
 		return err
@@ -43,6 +40,14 @@ func (c *call) decodeBody(input any, limit int64) error {
 	}
 	c.saveAuditRecord()
 	return nil
+}
+
+func (c *call) readBody(limit int64) ([]byte, error) {
+	body, err := c.reservation.ReadBody(c.ctx, openBody(c.ctx, c.writer, c.request), c.request.ContentLength, limit)
+	if err == nil && int64(len(body)) > limit {
+		return nil, status.Errorf(status.LimitExceeded, "the request body exceeds the limit of %d bytes", limit)
+	}
+	return body, err
 }
 
 func decodeJSON(body []byte, input any) error {
@@ -65,7 +70,7 @@ func decodeJSON(body []byte, input any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return status.Errorf(status.Invalid, "the request body has data after its JSON object")
 	}
-	return checkRestrictingFields(body)
+	return checkFields(body, input)
 }
 
 // minFileChangeBytes is the size of the shortest valid element of the only array that can be long.
@@ -96,29 +101,6 @@ func countArrayElements(body []byte) (count int) {
 		}
 	}
 	return count
-}
-
-// checkRestrictingFields refuses "" and null in the optional fields whose absence removes a restriction or
-// selects another branch. Such a value usually comes from an unset variable. body is valid JSON or blank.
-func checkRestrictingFields(body []byte) error {
-	var fields struct {
-		Ref, Commit, Access, Branch json.RawMessage
-		SourceRepo                  json.RawMessage `json:"source_repo"`
-		ExpectedTip                 json.RawMessage `json:"expected_tip"`
-		ExpectedParent              json.RawMessage `json:"expected_parent"`
-		Land                        bool
-	}
-	_ = json.Unmarshal(body, &fields) // A blank body has no field.
-	if !fields.Land {
-		fields.ExpectedParent = nil // Its absence then requires a new branch.
-	}
-	names := []string{"ref", "commit", "access", "branch", "source_repo", "expected_tip", "expected_parent"}
-	for index, value := range []json.RawMessage{fields.Ref, fields.Commit, fields.Access, fields.Branch, fields.SourceRepo, fields.ExpectedTip, fields.ExpectedParent} {
-		if string(value) == `""` || string(value) == "null" {
-			return status.Errorf(status.Invalid, "field %q is empty or null: set a value, or omit the field", names[index])
-		}
-	}
-	return nil
 }
 
 // escapeBytes is the length of a JSON escape of the form \uXXXX.

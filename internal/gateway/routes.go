@@ -58,7 +58,7 @@ func (s *Server) listRoutes() []route {
 		{"GET", repositoryPath + "/compare", auth.Read, s.compareRevisions, content, contentMetrics, "base head cursor limit"},
 		{"GET", repositoryPath + "/diff", auth.Read, s.getDiff, content, contentMetrics, "base head"},
 		{"GET", repositoryPath + "/search", auth.Read, s.searchText, content, contentMetrics, "q regex ignore_case ref path cursor limit"},
-		{"GET", repositoryPath + "/archive", auth.Read, s.getArchive, content, contentMetrics, "ref path"},
+		{"GET", repositoryPath + "/archive", auth.Read, s.getArchive, content, contentMetrics, "ref path prefix"},
 		{"GET", repositoryPath + "/events", auth.Read, s.streamEvents, content, feedMetrics, "cursor"},
 
 		{"POST", "/v1/tokens", auth.Manage, s.mintToken, initial, catalogMetrics, ""},

@@ -139,6 +139,10 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.refuseUploadArchive(writer, request, name)
 		return
 	}
+	if isLFSRequest(request) {
+		s.refuseLFS(writer, request)
+		return
+	}
 	if url := request.URL; strings.HasPrefix(url.Path, "/v1/") {
 		url.Path, url.RawPath = strings.TrimRight(url.Path, "/"), strings.TrimRight(url.RawPath, "/")
 	}

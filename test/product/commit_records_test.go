@@ -61,7 +61,10 @@ func TestCreateCommit_acceptsAMessageThatJSONEscapesBeyondTheEntryLimit(t *testi
 			`", "author": {"name": "A", "email": "a@example.com"}, "changes": [{"path": "a", "content": "a"}]}`
 		request, err := http.NewRequest(http.MethodPost, f.Nodes[0].URL+"/v1/repos/team/app/commits", strings.NewReader(body))
 		require.NoError(t, err)
-		request.Header = http.Header{"Authorization": {"Bearer " + f.AdminToken}, api.IdempotencyKeyHeader: {key}}
+		request.Header = http.Header{"Authorization": {"Bearer " + f.AdminToken}}
+		if key != "" {
+			request.Header.Set(api.IdempotencyKeyHeader, key)
+		}
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())

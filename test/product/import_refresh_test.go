@@ -183,16 +183,6 @@ func TestImportRemovesTemporaryDefaultBranchAfterFailedVerification(t *testing.T
 	require.Equal(t, expectedRefs, source.RunGit("ls-remote", "--symref", repository.GetAuthenticatedRemote()))
 }
 
-func TestImportPrunesDefaultBranchWithAmbiguousName(t *testing.T) {
-	cli, source := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1}).newCommandLine(), testcluster.NewWorkTree(t)
-	source.CommitFile("a", nil)
-	source.RunGit("update-ref", "refs/heads/refs/heads/main", "HEAD")
-	imported := runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/app")
-	source.RunGit("branch", "--move", "trunk")
-	cli.runCommand("repo", "import", source.Directory, "team/app", "--force", "--prune", "--default-branch=trunk")
-	require.Equal(t, source.RunGit("ls-remote", "."), source.RunGit("ls-remote", imported.GetAuthenticatedRemote()))
-}
-
 func TestImportSendsNoHistoryOfAmendedDefaultBranch(t *testing.T) {
 	const fileBytes = 200_000
 	cli, source := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1}).newCommandLine(), testcluster.NewWorkTree(t)

@@ -116,7 +116,11 @@ func TestIdempotencyKeyWithAnotherRepositoryIDIsAConflict(t *testing.T) {
 	} {
 		name := fmt.Sprint("team/app-", index)
 		sendWithID := func(expectedStatus int, id string) string {
-			return string(f.requireStatus(expectedStatus, f.AdminToken, test.method, "/v1/repos/"+name+test.suffix, test.body, api.IdempotencyKeyHeader, name, api.RepositoryIDHeader, id))
+			header := []string{api.IdempotencyKeyHeader, name}
+			if id != "" {
+				header = append(header, api.RepositoryIDHeader, id)
+			}
+			return string(f.requireStatus(expectedStatus, f.AdminToken, test.method, "/v1/repos/"+name+test.suffix, test.body, header...))
 		}
 		firstID := f.Nodes[0].CreateRepository(name).ID
 		firstResponse := sendWithID(test.expectedStatus, firstID)

@@ -34,32 +34,3 @@ func TestImportRefreshChangesSettingsAfterAnUnansweredCheck(t *testing.T) {
 	refreshed := runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/app", "--label=run=42")
 	require.Equal(t, map[string]string{"run": "42"}, refreshed.Labels)
 }
-
-func TestDefaultBranchKeepsANameThatBeginsWithRefsHeads(t *testing.T) {
-	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
-	const name, branch = "team/app", "refs/heads/release"
-	cli, source := f.newCommandLine(), testcluster.NewWorkTree(t, "--initial-branch="+branch)
-	source.CommitFile("a", nil)
-	source.RunGit("update-ref", "refs/heads/other", "HEAD")
-	for _, test := range []struct {
-		flags          []string
-		expectedBranch string
-	}{
-		{nil, branch},
-		{[]string{"--default-branch=other"}, "other"},
-		{[]string{"--default-branch=refs/heads/" + branch}, branch},
-		{nil, branch},
-	} {
-		imported := runJSON[api.Repository](cli, append([]string{"repo", "import", source.Directory, name}, test.flags...)...)
-		require.Equal(t, test.expectedBranch, imported.DefaultBranch, test.flags)
-	}
-
-	input := newCommitRequest("", "", "b", "b")
-	input.Land = true
-	committed := f.createCommit(name, input)
-	require.Equal(t, committed, f.readCommit(name, "HEAD").ID)
-	input.Branch, input.Changes[0].Path = "other", "c"
-	merged := f.createCommit(name, input)
-	f.createMerge(name, api.MergeRequest{SourceRef: "other", Strategy: api.StrategyMerge})
-	require.Equal(t, []string{committed, merged}, f.readCommit(name, "HEAD").Parents)
-}

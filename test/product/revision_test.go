@@ -19,9 +19,9 @@ func (f *fixture) pushOverlappingNames() (reference *gittest.Repository, ids []s
 	reference.AddCommits(8, 1, 5)
 	ids = strings.Fields(reference.RunGit("rev-list", "main"))
 	for name, index := range map[string]int{
-		"refs/tags/1.0": 7, "refs/heads/1.0": 1, "refs/heads/topic": 2, "refs/tags/refs/heads/topic": 3,
+		"refs/tags/1.0": 7, "refs/heads/1.0": 1, "refs/heads/topic": 2,
 		"refs/remotes/origin/work": 3, "refs/remotes/origin/HEAD": 4, "refs/pull/1/head": 5, "refs/tags/2.0": 4, "refs/heads/tags/2.0": 5,
-		"refs/heads/" + ids[6]: 1, "refs/heads/" + ids[5][:8]: 2, "refs/heads/abcdef0": 3, "refs/heads/50%#é": 4,
+		"refs/heads/" + ids[5][:8]: 2, "refs/heads/abcdef0": 3, "refs/heads/50%#é": 4,
 	} {
 		reference.RunGit("update-ref", name, ids[index])
 	}
@@ -59,7 +59,6 @@ func TestRevision_forkAgreesWithReads(t *testing.T) {
 	for name, candidates := range map[string]string{
 		"1.0":      "refs/tags/1.0 and refs/heads/1.0",
 		"tags/2.0": "refs/tags/2.0 and refs/heads/tags/2.0",
-		ids[6]:     "refs/heads/" + ids[6] + " and object " + ids[6],
 		ids[5][:8]: "refs/heads/" + ids[5][:8] + " and object " + ids[5],
 	} {
 		require.Contains(t, string(f.requireStatus(400, f.AdminToken, "POST", path, api.ForkRequest{Name: "team/fork", Ref: name})), candidates)

@@ -89,7 +89,7 @@ func TestAmbiguousBooleanParameterChangesNothing(t *testing.T) {
 		for _, path := range paths {
 			response := f.Nodes[0].WithToken(manager.Token).Send(method, "/v1/"+path, nil)
 			require.Equal(t, 400, response.StatusCode, path)
-			require.ErrorContains(t, response, "expected true or false")
+			require.Regexp(t, "is empty|is repeated", response.Error())
 		}
 	}
 	f.requireOwnTokenStatus(200, task)

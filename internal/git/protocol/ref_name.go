@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 )
 
@@ -29,14 +30,53 @@ func ValidateRefName(name string) error {
 // maxRefComponentBytes leaves room for the suffix ".lock" in a file name of 255 bytes.
 const maxRefComponentBytes = 250
 
-// ValidateNewRefName also checks that a client can store the ref in a file. An existing ref may fail this check.
+// ValidateNewRefName also checks that a client can store the ref in a file, and is not misled by its name.
+// An existing ref may fail this check.
 func ValidateNewRefName(name string) error {
 	for component := range strings.SplitSeq(name, "/") {
 		if len(component) > maxRefComponentBytes {
 			return fmt.Errorf("ref name %.60q has a component longer than %d bytes, which Git clients cannot store", name, maxRefComponentBytes)
 		}
 	}
-	return ValidateRefName(name)
+	if err := ValidateRefName(name); err != nil {
+		return err
+	}
+	if meaning := FindMisleadingMeaning(name); meaning != "" {
+		return fmt.Errorf("ref name %.200q is misleading: Git clients read its short name as %s", name, meaning)
+	}
+	return nil
+}
+
+// shortNamePrefixes lists the prefixes that Git tries when it resolves a short name.
+var shortNamePrefixes = [...]string{BranchPrefix, TagPrefix, "refs/remotes/", "refs/"}
+
+// FindMisleadingMeaning returns what a short name of the ref name means to Git, whichever other refs exist.
+// It returns "" if no short name has a meaning of its own.
+func FindMisleadingMeaning(name string) string {
+	for _, prefix := range shortNamePrefixes {
+		shortName, hasPrefix := strings.CutPrefix(name, prefix)
+		switch {
+		case !hasPrefix:
+		case shortName == "HEAD" || shortName == "@" || strings.HasPrefix(shortName, "HEAD/"):
+			return "HEAD" // A clone cannot store origin/HEAD/x beside origin/HEAD.
+		case strings.HasSuffix(shortName, "_HEAD") && strings.Trim(shortName, "ABCDEFGHIJKLMNOPQRSTUVWXYZ_") == "":
+			return "a special ref such as FETCH_HEAD"
+		case strings.HasPrefix(shortName, "refs/"):
+			return "the full name of another ref"
+		case strings.HasPrefix(shortName, "-"):
+			return "an option"
+		case strings.HasPrefix(shortName, "+"):
+			return "a forced refspec"
+		case isFullID(shortName):
+			return "an object id"
+		}
+	}
+	return ""
+}
+
+func isFullID(text string) bool {
+	hasIDLength := len(text) == 2*object.SHA1.Size() || len(text) == 2*object.SHA256.Size()
+	return hasIDLength && strings.Trim(text, "0123456789abcdefABCDEF") == ""
 }
 
 func findRefNameViolation(name string) string {

@@ -18,7 +18,7 @@ type FileSender interface {
 func (s *Conn) SendFile(file *os.File, offset int64, length int) (sendErr error) {
 	s.hasUnansweredInput.Store(false)
 	defer s.endStall()
-	err := s.raw.Write(func(descriptor uintptr) (done bool) {
+	err := s.writeUntilStalled(func(descriptor uintptr) (done bool) {
 		for length > 0 && sendErr == nil {
 			// Not a raw system call, because it may wait for the disk.
 			switch count, err := unix.Sendfile(int(descriptor), int(file.Fd()), &offset, length); {

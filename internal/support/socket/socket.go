@@ -5,6 +5,7 @@ package socket
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -45,6 +46,8 @@ type Conn struct {
 	isLastOutput bool
 	writeErr     error
 	hasStalled   atomic.Bool
+	// acknowledgedBytes is the kernel's count at the last check of a blocked write.
+	acknowledgedBytes uint64
 	// waitErr is nil until DisableWaits.
 	waitErr atomic.Pointer[error]
 	// unsent holds the bytes that TryWrite, which sets keepsUnsent, has left to the next Write.
@@ -154,7 +157,7 @@ func (s *Conn) Write(data []byte) (int, error) {
 	}
 	s.hasUnansweredInput.Store(false)
 	s.output = data
-	err := s.raw.Write(s.writeCallback)
+	err := s.writeUntilStalled(s.writeCallback)
 	count := len(data) - len(s.output)
 	s.output = nil
 	s.endStall()
@@ -192,13 +195,42 @@ func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 	return true
 }
 
+// stallCheckCount is how often a blocked write looks for progress within stallTimeout.
+const stallCheckCount = 8
+
+// writeUntilStalled is raw.Write. The kernel reports room only once much of its queue is free, which
+// can take a slow peer longer than stallTimeout. So any acknowledged byte restarts that timeout.
+func (s *Conn) writeUntilStalled(write func(descriptor uintptr) (done bool)) error {
+	for idleCheckCount := 0; ; {
+		err := s.raw.Write(write)
+		if !s.hasStalled.Load() || !errors.Is(err, os.ErrDeadlineExceeded) || s.waitErr.Load() != nil {
+			return err
+		}
+		acknowledgedBytes := s.acknowledgedBytes
+		_ = s.raw.Control(s.recordAcknowledgedBytes) // The next write fails too if this does.
+		if idleCheckCount++; s.acknowledgedBytes != acknowledgedBytes {
+			idleCheckCount = 0
+		}
+		if idleCheckCount == stallCheckCount {
+			return err
+		}
+		s.endStall()
+	}
+}
+
+func (s *Conn) recordAcknowledgedBytes(descriptor uintptr) {
+	if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		s.acknowledgedBytes = info.Bytes_acked
+	}
+}
+
 // beginStall precedes a wait for the peer to read.
 func (s *Conn) beginStall() {
 	if s.stallLock != nil {
 		s.stallLock.Release()
 	}
 	if s.stallTimeout > 0 {
-		s.hasStalled.Store(s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) == nil)
+		s.hasStalled.Store(s.SetWriteDeadline(time.Now().Add(s.stallTimeout/stallCheckCount)) == nil)
 		s.expireDisabledStall()
 	}
 }

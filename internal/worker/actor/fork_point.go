@@ -121,9 +121,6 @@ func (v *version) newStartRef(ctx context.Context, name string, id object.ID) (m
 	if !strings.HasPrefix(name, "refs/") {
 		name = protocol.BranchPrefix + name
 	}
-	if name == protocol.BranchPrefix+"HEAD" {
-		return model.Ref{}, status.Errorf(status.Invalid, "ref HEAD is not a branch name: omit ref to use the default branch")
-	}
 	if strings.HasPrefix(name, protocol.LandingPrefix) {
 		return model.Ref{}, status.Errorf(status.Invalid, "ref %.200q is reserved for landings", name)
 	}

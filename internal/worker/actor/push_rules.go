@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/visibility"
@@ -28,6 +29,7 @@ const (
 	reasonDuplicate      = "multiple updates for one ref not allowed"
 	reasonDefaultBranch  = "deletion of the current branch prohibited"
 	reasonDeletion       = "deletion prohibited"
+	reasonTagUpdate      = "moving a tag prohibited"
 	reasonNonFastForward = protocol.NonFastForwardReason
 	reasonMissingObject  = protocol.MissingObjectReason
 	reasonObjectFormat   = "object id is not in the repository's object format"
@@ -74,11 +76,13 @@ func (p *push) checkAliasRenames(nameCounts map[string]int) {
 
 func (p *push) checkCommand(update *model.RefUpdate) (reason string) {
 	current, exists := p.effectBuilder.refs.Find(update.Name)
-	if err := protocol.ValidateNewRefName(update.Name); err != nil && !exists {
-		return err.Error()
+	if !exists {
+		if err := protocol.ValidateNewRefName(update.Name); err != nil {
+			return err.Error()
+		}
 	}
 	branch, isBranch := strings.CutPrefix(update.Name, protocol.BranchPrefix)
-	deletesBranch := isBranch && exists && update.New.IsZero()
+	deletesRef := exists && update.New.IsZero()
 	switch {
 	case !update.New.IsZero() && len(update.New.Bytes()) != p.effectBuilder.state.Format.Size():
 		// A lookup compares only the bytes of the repository's format, so it could find a longer id.
@@ -87,9 +91,9 @@ func (p *push) checkCommand(update *model.RefUpdate) (reason string) {
 		return reasonStale
 	case p.mutation.RequiresNoRefs && p.effectBuilder.refs.Len() > 0:
 		return protocol.HasRefsReason
-	case deletesBranch && branch == p.effectBuilder.state.DefaultBranch:
+	case deletesRef && isBranch && branch == p.effectBuilder.state.DefaultBranch:
 		return reasonDefaultBranch
-	case deletesBranch && p.effectBuilder.state.DenyForcePush: // Otherwise the branch could be recreated anywhere.
+	case deletesRef && p.effectBuilder.state.DenyForcePush: // Otherwise the ref could be recreated anywhere.
 		return reasonDeletion
 	}
 	return ""
@@ -119,23 +123,39 @@ func (p *push) checkTarget(ctx context.Context, ref *model.Ref, old object.ID) (
 	if !found {
 		return reasonMissingObject, err
 	}
-	isBranch := strings.HasPrefix(ref.Name, protocol.BranchPrefix)
-	switch objectType := p.store.GetType(location); {
-	case isBranch && objectType != object.TypeCommit:
+	objectType := p.store.GetType(location)
+	if strings.HasPrefix(ref.Name, protocol.BranchPrefix) && objectType != object.TypeCommit {
 		return reasonNotCommit, nil
-	case isBranch && p.effectBuilder.state.DenyForcePush && !old.IsZero():
-		ancestor, err := p.store.Locate(old)
-		if err != nil {
-			return "", err
+	}
+	if p.effectBuilder.state.DenyForcePush && !old.IsZero() && old != ref.ID {
+		if reason, err := p.checkUnforcedUpdate(ctx, ref.Name, old, location); reason != "" || err != nil {
+			return reason, err
 		}
-		if isFastForward, err := p.newWalker(ctx).HasAncestor(location, ancestor); !isFastForward {
-			return reasonNonFastForward, err
-		}
-	case objectType == object.TypeTag:
+	}
+	if objectType == object.TypeTag {
 		if location, err = p.newWalker(ctx).Peel(location, new(revwalk.Set)); err != nil {
 			return "", err
 		}
 		ref.Peeled = p.store.GetID(location)
+	}
+	return "", nil
+}
+
+// checkUnforcedUpdate rejects moving the ref name from old to target unless git would push that without --force:
+// a fast-forward between two commits, of a ref that is no tag.
+func (p *push) checkUnforcedUpdate(ctx context.Context, name string, old object.ID, target odb.Location) (reason string, err error) {
+	if strings.HasPrefix(name, protocol.TagPrefix) {
+		return reasonTagUpdate, nil
+	}
+	ancestor, err := p.store.Locate(old)
+	if err != nil {
+		return "", err
+	}
+	if p.store.GetType(ancestor) != object.TypeCommit || p.store.GetType(target) != object.TypeCommit {
+		return reasonNonFastForward, nil
+	}
+	if isFastForward, err := p.newWalker(ctx).HasAncestor(target, ancestor); !isFastForward {
+		return reasonNonFastForward, err
 	}
 	return "", nil
 }

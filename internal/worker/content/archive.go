@@ -7,6 +7,8 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -29,6 +31,9 @@ const (
 
 // sendArchive streams a directory as tar.gz. Equal requests give equal bytes.
 func (r *request) sendArchive() error {
+	if err := validateArchivePrefix(r.query.Get("prefix")); err != nil {
+		return err
+	}
 	source, root, err := r.resolveTypedPath(r.query.Get("ref"), object.TypeTree)
 	if err != nil {
 		return err
@@ -52,11 +57,31 @@ func (r *request) sendArchive() error {
 	return err
 }
 
+// validateArchivePrefix refuses a prefix with which an extraction could write outside its directory or into .git.
+func validateArchivePrefix(prefix string) error {
+	const maxPrefixBytes = 1024
+	isInvalid := func(component string) bool {
+		return component != "" && component != "." && object.ValidateEntryName([]byte(component)) != nil
+	}
+	if len(prefix) > maxPrefixBytes || strings.HasPrefix(prefix, "/") || strings.Contains(prefix, "\x00") ||
+		slices.ContainsFunc(strings.Split(prefix, "/"), isInvalid) {
+		return status.Errorf(status.Invalid, `prefix is %.100q: expected a relative path of at most %d bytes without ".." or ".git", such as "package/"`, prefix, maxPrefixBytes)
+	}
+	return nil
+}
+
 func (r *request) writeArchive(destination io.Writer, source odb.Location, root object.ID) error {
 	output := bufio.NewWriterSize(destination, archiveBufferBytes)
 	compressor, _ := gzip.NewWriterLevel(output, gzip.BestSpeed) // The level is valid.
 	archive := archiveWriter{request: r, tar: tar.NewWriter(compressor), buffer: make([]byte, archiveBufferBytes), modifiedAt: r.getModificationTime(source)}
-	if err := r.walkTree("", root, archive.writeNode); err != nil {
+	prefix := r.query.Get("prefix")
+	if strings.HasSuffix(prefix, "/") {
+		if err := archive.writeNode(strings.TrimRight(prefix, "/"), diff.Node{Mode: object.ModeTree}); err != nil {
+			return err
+		}
+	}
+	writePrefixedNode := func(path string, child diff.Node) error { return archive.writeNode(prefix+path, child) }
+	if err := r.walkTree("", root, writePrefixedNode); err != nil {
 		return err
 	}
 	return errors.Join(archive.tar.Close(), compressor.Close(), output.Flush())
@@ -74,7 +99,7 @@ func (r *request) getModificationTime(source odb.Location) time.Time {
 // measureArchive adds up sizes from the pack indexes and stops at the shared worker's limit.
 func (r *request) measureArchive(root object.ID) (size int64, err error) {
 	err = r.walkTree("", root, func(path string, child diff.Node) error {
-		size += tarBlockBytes + int64(len(path))
+		size += tarBlockBytes + int64(len(r.query.Get("prefix"))+len(path))
 		if location, found := r.store.Find(child.ID); found {
 			size += r.store.GetEntry(location).Size
 		}
