@@ -140,6 +140,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A page of a backup's listing exceeded the frame limit](bugs/backup-page-exceeds-frame.md)
 - [Retention kept only damaged backups](bugs/backup-retention-of-damaged-data.md)
 - [The batch example deleted a fork whose patch it had not collected](bugs/batch-example-broken-body.md)
+- [A blank or repeated input lifted a limit](bugs/blank-input.md)
 - [Blocked log output hung a ready node](bugs/blocked-log-output.md)
 - [A flaky test of busy repositories](bugs/busy-repositories-test.md)
 - [Idle cache files filled a low disk](bugs/cache-on-low-disk.md)
@@ -272,6 +273,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A merge that raced with a prune was not repeated](bugs/merge-retry-reasons.md)
 - [A merging pull landed a reverted change again](bugs/merged-original.md)
 - [A mirror push replaced an overlong ref by its alias](bugs/mirror-push-of-alias.md)
+- [Ref names that mislead clients, and unprotected refs](bugs/misleading-ref-names.md)
 - [Open: a rejected push gets an unknown outcome while releases are mixed](bugs/mixed-gateways-unknown-outcome.md)
 - [A move waits for a node that cannot store extents, even if it drains](bugs/move-waits-for-failing-extent-store.md)
 - [A firewall test failed on a kernel with Multipath TCP](bugs/multipath-tcp-test-listener.md)
@@ -382,6 +384,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Silent connections delayed every push](bugs/silent-connections-delay.md)
 - [A slow node declared its connections faulty during a repair](bugs/slow-handshakes-are-no-fault.md)
 - [A drain onto a node with very slow syncs stalls under steady writes](bugs/slow-learner-never-caught-up.md)
+- [A client that read 4 kB/s was disconnected](bugs/slow-reader-disconnected.md)
 - [A slow reader held a worker once the buffers were full](bugs/slow-reader-holds-worker.md)
 - [Under steady large pushes, a replica with a slow disk never became a voter](bugs/slow-replica-never-votes.md)
 - [`recreate-shard` emptied a shard that a slow node held](bugs/slow-survivor.md)
