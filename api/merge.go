@@ -8,7 +8,7 @@ const (
 	StrategyMerge = "merge"
 	// StrategySquash creates a commit with the tree of StrategyMerge, whose only parent is the tip.
 	StrategySquash = "squash"
-	// StrategyRebase replays the source's commits on the tip, like a push to refs/land/BRANCH.
+	// StrategyRebase replays the source's commits on the tip, whatever the repository's setting landing is.
 	StrategyRebase = "rebase"
 )
 

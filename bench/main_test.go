@@ -173,9 +173,11 @@ func TestOverload_reportsPeaksAndOpenLoop(t *testing.T) {
 
 func TestLanding_landsEveryCommitAtItsFirstAttempt(t *testing.T) {
 	t.Parallel()
-	output, reports := runScenario(t, "landing --warmup=0s --duration=2s", testcluster.GetExecutable(t))
-	require.Empty(t, reports[0].Errors)
-	require.Positive(t, reports[0].Total.Outcomes[report.Completed], output)
+	for _, option := range []string{"", "--landing=rebase"} {
+		output, reports := runScenario(t, "landing --warmup=0s --duration=1s "+option, testcluster.GetExecutable(t))
+		require.Empty(t, reports[0].Errors)
+		require.Positive(t, reports[0].Total.Outcomes[report.Completed], output)
+	}
 }
 
 func TestSession_forksAndKeepsExistingParents(t *testing.T) {

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path"
 	"strconv"
@@ -19,13 +20,27 @@ import (
 )
 
 // Landing has every client land commits of different files on one branch, without ever fetching.
-type Landing struct{ Load }
+type Landing struct {
+	Load
+	// Mode is the repository's setting landing. If it is empty, the server's default applies.
+	Mode string
+}
 
 // Execute implements Scenario.
 func (s *Landing) Execute(ctx context.Context, run *Run) error {
 	target, err := run.createRepository(ctx, run.formatName("landing"))
 	if err != nil {
 		return err
+	}
+	if s.Mode != "" {
+		err := retryStep(ctx, func() error {
+			a := run.beginAttempt("update", target.name, time.Now())
+			_, err := a.getAPI().Call(http.MethodPatch, "/v1/repos/"+target.name, map[string]string{"landing": s.Mode})
+			return a.recordResult(err)
+		})
+		if err != nil {
+			return err
+		}
 	}
 	base, branch := workload.NewDisjointBase(), ownedRef{repository: target, name: mainRef}
 	if err := retryStep(ctx, func() error { return run.pushPack(&branch, base.New, base.Pack, time.Now()) }); err != nil {
@@ -65,7 +80,7 @@ func (r *Run) checkLandings(target repository, results *sync.Map) error {
 		return err
 	}
 	counts := map[string]int{}
-	for _, arguments := range [][]string{{"log", "--format=%s"}, {"ls-tree", "-r", "HEAD"}} {
+	for _, arguments := range [][]string{{"log", "--no-merges", "--format=%s"}, {"ls-tree", "-r", "HEAD"}} {
 		output, err := stockgit.Run(directory, nil, arguments...)
 		if err != nil {
 			return err

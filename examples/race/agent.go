@@ -3,23 +3,14 @@ package main
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
-	"time"
-)
-
-const (
-	initialBackoff = 200 * time.Millisecond
-	maxBackoff     = 6 * time.Second
 )
 
 // agent works with the ordinary git binary and remotes that contain a token.
 type agent struct {
 	name, upstream, directory string
-	rejectionCount            int
 }
 
 func (a *agent) runTask(ctx context.Context, forkRemote string) (err error) {
@@ -38,27 +29,8 @@ func (a *agent) runTask(ctx context.Context, forkRemote string) (err error) {
 			return err
 		}
 	}
-	return a.pushUpstream(ctx)
-}
-
-// pushUpstream repeats rebase and push. A push is a compare-and-swap, so of the agents that
-// rebased onto the same commit exactly one succeeds.
-func (a *agent) pushUpstream(ctx context.Context) error {
-	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		if err := a.runGit(ctx, "pull", "--rebase", a.upstream, "main"); err != nil {
-			return err
-		}
-		err := a.runGit(ctx, "push", a.upstream, "main")
-		if err == nil || !strings.Contains(err.Error(), "[rejected]") {
-			return err
-		}
-		a.rejectionCount++
-		select {
-		case <-time.After(rand.N(backoff)):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	// The server merges the commit with those of the agents that came first, so no agent has to pull and retry.
+	return a.runGit(ctx, "push", a.upstream, "HEAD:refs/land/main")
 }
 
 // runGit ignores the user's configuration, which might sign commits or store the tokens.

@@ -1,5 +1,5 @@
 // Command race starts agents that each fork a baseline, commit to their fork, and then race
-// to push that commit to the baseline's main branch. It checks that each commit is there once.
+// to land that commit on the baseline's main branch. It checks that each commit is there once.
 //
 // It uses the `gitfleet cluster` that runs in the current directory, or the given cluster:
 //
@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"time"
 
@@ -101,27 +102,23 @@ func (r *race) runAgents(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	rejectionCount := 0
-	for i := range agents {
-		rejectionCount += agents[i].rejectionCount
-	}
-	fmt.Printf("All commits pushed in %.1f s, after %d rejected pushes.\n", time.Since(start).Seconds(), rejectionCount)
+	fmt.Printf("All commits landed in %.1f s, each at its first attempt.\n", time.Since(start).Seconds())
 	return r.verifyBaseline(ctx)
 }
 
 // reportProgress follows the ref feed instead of polling. The first update is the README commit.
 func (r *race) reportProgress(ctx context.Context) error {
-	pushedCount := -1
+	landedCount := -1
 	for event, err := range r.platform.WatchRefs(ctx, r.baseline.Name, api.FirstEventCursor) {
 		if err != nil {
 			return err
 		}
 		for _, update := range event.Updates {
-			if pushedCount++; pushedCount > 0 && pushedCount%10 == 0 {
-				fmt.Printf("  %d pushed, main is at %.10s\n", pushedCount, update.New)
+			if landedCount++; landedCount > 0 && landedCount%10 == 0 {
+				fmt.Printf("  %d landed, main is at %.10s\n", landedCount, update.New)
 			}
 		}
-		if pushedCount >= r.agentCount {
+		if landedCount >= r.agentCount {
 			break
 		}
 	}
@@ -134,9 +131,10 @@ func (r *race) verifyBaseline(ctx context.Context) error {
 	if err := errors.Join(commitsErr, filesErr); err != nil {
 		return err
 	}
+	commits = slices.DeleteFunc(commits, func(commit api.Commit) bool { return len(commit.Parents) > 1 })
 	if expected := r.agentCount + 1; len(commits) != expected || len(files) != expected {
 		return fmt.Errorf("main has %d commits and %d files: expected %d of each", len(commits), len(files), expected)
 	}
-	fmt.Printf("Verified: main has %d commits and one file from every agent.\n", len(commits))
+	fmt.Printf("Verified: main has %d commits besides its merges, and one file from every agent.\n", len(commits))
 	return nil
 }

@@ -16,7 +16,7 @@ const (
 // Strategy is how a landing combines its commits with a branch.
 type Strategy uint8
 
-// The strategies. A Git client's landing is a StrategyRebase.
+// The strategies. That of a Git client's landing follows from the LandingMode.
 const (
 	StrategyRebase Strategy = iota
 	StrategyFastForward

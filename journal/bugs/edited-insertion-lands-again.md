@@ -1,5 +1,7 @@
 # An edited, reverted insertion landed again
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 - **Found by** an independent model-run test of the landing fixes.
 - **Symptom:** An inserted line was landed and reverted. Its author edited it, deleted the next line, pulled with `--no-rebase`, and landed it again.
 - **Cause:** `hasAppliedHunk` compared numbers of lines, so the deleted line cancelled the inserted one. That comparison replaced one that [refused the documented remedy](removed-change-refused.md).

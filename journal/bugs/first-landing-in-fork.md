@@ -1,5 +1,7 @@
 # The first landing in every fork read a day of replayed commits
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 - **Found by** an independent model-run test of the [check for reapplied commits](reapplied-commit.md).
 - **Cause:** Each actor began with an empty filter.
 - **Fix:** A worker keeps the filters of four families of forks, and a new actor starts from a clone. With 60,000 replayed commits, the slowest of 100 first landings took 1.0 to 1.6 s instead of 13 s, on 4 cores that also ran tests.

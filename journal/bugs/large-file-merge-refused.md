@@ -1,5 +1,7 @@
 # A merge of a large file was refused although nothing was reverted
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 - **Found by** an independent model-run test of the landing fixes.
 - **Symptom:** A replayed commit changed a file above 4 MiB, and the branch changed it again. Two kinds of merge were then refused as reapplying an undone change: one that regenerates a binary, and a clean merge with a sibling branch that has its own copy of the commit and a later edit of the text. 5c1499f accepts both.
 - **Cause:** A regression of the [fix for large texts](revert-undone-in-unmergeable-file.md). `mergeBlobs` did not read a large blob, so a binary counted as a text. It then took the whole version of the other side as restored.

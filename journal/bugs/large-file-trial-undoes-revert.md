@@ -1,5 +1,7 @@
 # The trial merge of large files let a revert be undone
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 An independent model-run review found both cases, as regressions of the [fix for refused merges](large-file-merge-refused.md). In each, a merging pull landed a reverted line again. Release 5c1499f lands them too.
 
 ## Several renamed files

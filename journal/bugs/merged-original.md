@@ -1,5 +1,7 @@
 # A merging pull landed a reverted change again
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 - **Found by** an independent model-run test of Git clients.
 - **Symptom:** A commit was replayed and reverted. Its author ran `git pull --no-rebase` and landed, which restored the change. So did `git pull --rebase` if the message began with an empty line.
 - **Cause:** The copy and its revert cancel each other, so git's merge takes the original's change, and that fast-forward was not checked. A rebase removes the empty line, so the messages differed.

@@ -1,5 +1,7 @@
 # A reverted change landed again after 10,000 commits that were not replayed
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 - **Found** while writing the [check for reapplied commits](reapplied-commit.md), and repeated with real git.
 - **Cause:** The bound that ends the search in imported history also counted the commits that followed the copy.
 - **Fix:** It counts only commits whose time precedes any possible copy: a day before the author time, or 2026. An old author date therefore reads no older history. No ordinary landing is refused.

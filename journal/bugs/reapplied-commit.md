@@ -1,5 +1,7 @@
 # `git pull --rebase` landed a reverted change again
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 The documents admitted it, and a script reproduced it. A replayed commit has other context lines than its original, so git does not recognize it. After a revert,
 `git pull --rebase` makes a new commit without headers, which landed.
 

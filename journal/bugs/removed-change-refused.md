@@ -1,5 +1,7 @@
 # A landing was refused although it removed the restored change
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 - **Found by** an independent model-run test of the gateway and landing fixes.
 - **Symptom:** The author had also edited the next line, and got "possibly reapplies".
 - **Cause:** Adjacent lines conflict in the [trial merge](merged-original.md), and a conflict counted as a retained change.

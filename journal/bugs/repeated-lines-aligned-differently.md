@@ -1,5 +1,7 @@
 # A revert was undone where Git aligns repeated lines differently
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 - **Found by** an independent model-run test of the [fix for repeated lines](revert-undone-among-repeated-lines.md).
 - **Symptom:** A replayed commit added a line to a text of few distinct lines. The branch reverted it and made 40 to 400 other edits. In 10 of 136 clean merging pulls the line landed again, as with 5c1499f. Padded to 5 MB, 6 of those 10 landed. That was a regression: all were refused before that fix.
 - **Cause:** The trial merge computes a minimal script for the whole text, while Git runs its own variant of Myers' algorithm on one region. Among equal lines they align differently, so the hunk conflicted only in the trial, which resolved it to the branch's version.

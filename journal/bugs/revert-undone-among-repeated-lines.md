@@ -1,5 +1,7 @@
 # A merging pull restored a reverted line in a text without unique lines
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 - **Found by** an independent model-run test of the trial merge.
 - **Symptom:** The branch reverted a part of a replayed commit, in a JSON file of repeated lines, and edited two other records. The merging pull landed the line again. 5c1499f has this too. Above 4 MiB, such a merge was refused even without a revert.
 - **Cause:** If a region has only frequent lines, Git's histogram algorithm falls back to that of Myers. The [trial merge](merged-original.md) gave up. It kept the branch's version of a small text, and counted the change of a large one as restored.

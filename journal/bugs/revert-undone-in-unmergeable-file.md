@@ -1,5 +1,7 @@
 # A merging pull restored a reverted change in a split or large file
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 - **Found by** an independent model-run test of the gateway and landing fixes.
 - **Symptom:** After the revert, the branch replaced the file by two similar ones, or extended it beyond 4 MiB. The merging pull then landed.
 - **Cause:** Git merges those files. The [trial merge](merged-original.md) could not, and kept the version of the branch.

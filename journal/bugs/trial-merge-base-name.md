@@ -1,5 +1,7 @@
 # A merging pull restored a reverted change in a moved file that has a more similar copy
 
+Superseded by [Landing by merge](../design/landing-by-merge.md).
+
 - **Found by** an independent model-run test of the landing fixes.
 - **Symptom:** After the revert, the branch moved `src/app` to `lib/app` with two edits, and added `lib/copy` with one. The merging pull landed and restored the change in `lib/app`. 5c1499f has this too.
 - **Cause:** Git pairs equal base names first, and the [trial merge](merged-original.md) took the highest score. It restored the change in `lib/copy`. The pushed commit lacks it there, so it counted as removed. Git also ignores deleted files that the author has not changed, and breaks ties in its own order.

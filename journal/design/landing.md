@@ -1,5 +1,7 @@
 # Landing without retries
 
+Superseded by [Landing by merge](landing-by-merge.md) as the default. It still describes the setting `rebase`.
+
 ## Problem
 
 Twenty agents that edited disjoint files with `pull --rebase` needed 9.8 attempts for a commit, and a branch took about 180 commits a second,

@@ -37,7 +37,7 @@ func (f *fixture) createFamily() (created family) {
 	tree.RunGit("push", f.getRemote("team/baseline"), "v1", "main:removed")
 	f.forkRepository("team/baseline", api.ForkRequest{Name: "run/unwritten"})
 	f.forkRepository("run/unwritten", api.ForkRequest{
-		Name: "run/settings", TTLSeconds: 7200, ReadOnly: true, DenyForcePush: true, Labels: api.Labels{"run": "42"}, MaxBytes: 1 << 30,
+		Name: "run/settings", TTLSeconds: 7200, ReadOnly: true, DenyForcePush: true, Landing: api.LandingRebase, Labels: api.Labels{"run": "42"}, MaxBytes: 1 << 30,
 	})
 	created.hiddenCommit = f.pushFile(tree, "team/baseline", inlineBytes)
 	for _, name := range []string{"run/restricted", "run/updated"} {

@@ -1,165 +1,133 @@
 package product
 
 import (
+	"net/http"
 	"strings"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
 )
 
-func testLandingAcceptsAMergeAfterTheRevertOfARevert(f *fixture, namespace string) {
+func (f *fixture) setLanding(name, landing string) {
+	f.t.Helper()
+	repository, err := f.admin.UpdateRepository(f.t.Context(), name, api.UpdateRequest{Landing: &landing})
+	require.NoError(f.t, err)
+	require.Equal(f.t, landing, repository.Landing)
+}
+
+func (f *fixture) readLines(name string) string {
+	f.t.Helper()
+	return string(f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+name+"/raw?path=lines", nil))
+}
+
+// The change of line 3 is in the context of that of line 5, so git would not recognize a replayed commit.
+func testLandingKeepsARevertAfterEveryKindOfPull(f *fixture, namespace string) {
+	for _, option := range []string{"--rebase", "--no-rebase", "--none"} {
+		name := namespace + "/app" + option
+		f.createWithLines(name)
+		w := f.cloneRepository(name)
+		f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
+		w.CommitFile("lines", []byte(formatNumberedLines(5, 15)))
+		landHead(w)
+		f.appendFile(name, "lines", []byte(formatNumberedLines(3, 15)))
+		w.CommitFile("lines", []byte(formatNumberedLines(5, 10, 15)))
+		if option != "--none" {
+			w.RunGit("pull", option, "--no-edit")
+		}
+		for _, path := range []string{"first", "second"} {
+			landHead(w)
+			require.Equal(f.t, formatNumberedLines(3, 10, 15), f.readLines(name), option)
+			f.appendFile(name, path, []byte(path))
+			w.CommitFile(path+"-own", nil)
+		}
+	}
+}
+
+func testLandingReportsAnEditOfARevertedLineAsAConflict(f *fixture, namespace string) {
 	name := namespace + "/app"
 	f.createWithLines(name)
 	w := f.cloneRepository(name)
+	f.appendFile(name, "lines", []byte(formatNumberedLines(15)))
+	w.CommitFile("lines", []byte(strings.Replace(formatNumberedLines(), "line 5\n", "n = 10\nline 5\n", 1)))
+	landHead(w)
+	f.appendFile(name, "lines", []byte(formatNumberedLines(15)))
+	w.CommitFile("lines", []byte(strings.Replace(formatNumberedLines(), "line 5\n", "n=20\n", 1)))
+	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
+	require.ErrorContains(f.t, err, "merge conflict in lines")
+	_, err = w.TryGit("pull", "--no-rebase", "--no-edit")
+	require.Error(f.t, err)
+	require.NotEmpty(f.t, w.RunGit("ls-files", "--unmerged"))
+}
+
+func testLandingByMergeHonorsAnEarlierReplay(f *fixture, namespace string) {
+	t, name := f.t, namespace+"/app"
+	f.createWithLines(name)
+	f.setLanding(name, api.LandingRebase)
+	w := f.cloneRepository(name)
+	f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
+	w.CommitFile("lines", []byte(formatNumberedLines(5)))
+	landHead(w)
+	reverted := f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
+	f.setLanding(name, api.LandingMerge)
+	require.Contains(t, landHead(w), "Already landed: main is at "+reverted)
+
+	next := w.CommitFile("lines", []byte(formatNumberedLines(5, 10)))
+	landHead(w)
+	require.Equal(t, []string{reverted, next}, f.readCommit(name, "main").Parents)
+	require.Equal(t, formatNumberedLines(3, 10), f.readLines(name))
+	f.cloneRepository(name).RunGit("fsck", "--strict")
+}
+
+func testLandingByRebaseRefusesAMergingPull(f *fixture, namespace string) {
+	name := namespace + "/app"
+	f.createWithLines(name)
+	f.setLanding(name, api.LandingRebase)
+	w := f.cloneRepository(name)
 	f.appendFile(name, "other", []byte("other"))
-	w.RunGit("checkout", "-b", "feature")
 	w.CommitFile("lines", []byte(formatNumberedLines(5)))
 	landHead(w)
 	f.appendFile(name, "lines", []byte(formatNumberedLines()))
-	w.CommitFile("correction", nil)
-	w.RunGit("checkout", "main")
-	w.RunGit("pull", "--ff-only")
-	w.RunGit("revert", "--no-edit", "HEAD")
-	w.RunGit("merge", "--no-edit", "feature")
-	f.appendFile(name, "later", []byte("later"))
 	w.RunGit("pull", "--no-rebase", "--no-edit")
-	landHead(w)
-}
-
-func testLandingKeepsTheRevertOfADeletionInARenamedFile(f *fixture, namespace string) {
-	name := namespace + "/app"
-	f.createWithLines(name)
-	w := f.cloneRepository(name)
-	f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
-	w.CommitFile("lines", []byte(strings.Replace(formatNumberedLines(), "line 5\n", "", 1)))
-	landHead(w)
-	f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
-	f.appendFile(name, ".gitattributes", []byte("* merge=union\n"))
-	other := f.cloneRepository(name)
-	other.RunGit("mv", "lines", "renamed")
-	other.CommitFile("renamed", []byte(formatNumberedLines(3, 15)))
-	landHead(other)
-	w.RunGit("pull", "--rebase")
+	w.CommitFile("next", nil)
 	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
-	require.ErrorContains(f.t, err, "reapplies")
+	require.ErrorContains(f.t, err, "cannot be replayed")
+	require.Equal(f.t, formatNumberedLines(), f.readLines(name))
 }
 
-func testLandingKeepsARevertAfterAMergingPullWithLaterChanges(f *fixture, namespace string) {
-	for _, test := range []struct {
-		name, baseContent, laterContent string
-		mergesBranch                    bool
+func testLandingSettingIsInheritedAndValidated(f *fixture, namespace string) {
+	t, name := f.t, namespace+"/app"
+	created, err := f.admin.CreateRepository(t.Context(), api.CreateRequest{Name: name, Landing: api.LandingRebase})
+	require.NoError(t, err)
+	require.Equal(t, api.LandingRebase, created.Landing)
+	base := f.createCommit(name, newCommitRequest("main", "", "lines", formatNumberedLines()))
+	for forkName, test := range map[string]struct {
+		input       api.ForkRequest
+		expected    string
+		parentCount int
 	}{
-		{"branch", "first\n", "", true},
-		{"emptied", "first\nsecond\n", "", false},
-		{"edited", "first\n", "third\n", false},
+		"whole":      {api.ForkRequest{}, api.LandingRebase, 1},
+		"restricted": {api.ForkRequest{Commit: base}, api.LandingRebase, 1},
+		"merging":    {api.ForkRequest{Landing: api.LandingMerge}, api.LandingMerge, 2},
 	} {
-		name := namespace + "/" + test.name
-		f.createWithLines(name)
-		f.appendFile(name, "lines", []byte(test.baseContent))
-		w := f.cloneRepository(name)
-		f.appendFile(name, "other", []byte("other"))
-		w.CommitFile("reverted", []byte("reverted\n"))
-		w.CommitFile("lines", []byte("second\n"))
-		w.RunGit("reset", "--soft", "HEAD~2")
-		w.RunGit("commit", "--message=Change two files")
+		test.input.Name = namespace + "/" + forkName
+		fork, err := f.admin.ForkRepository(t.Context(), name, test.input)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, fork.Landing)
+		w := f.cloneRepository(fork.Name)
+		f.appendFile(fork.Name, "other", []byte("other"))
+		w.CommitFile("own", nil)
 		landHead(w)
+		tip := f.readCommit(fork.Name, "main")
+		require.Len(t, tip.Parents, test.parentCount, forkName)
 
-		other := f.cloneRepository(name)
-		other.RunGit("checkout", "-b", "library")
-		other.CommitFile("library", []byte("library\n"))
-		other.RunGit("checkout", "main")
-		other.RunGit("revert", "--no-edit", "HEAD")
-		other.RunGit("push", "origin", "main", "library")
-
-		if !test.mergesBranch {
-			w.CommitFile("lines", []byte(test.laterContent))
-		}
-		w.RunGit("pull", "--no-rebase", "--no-edit")
-		if test.mergesBranch {
-			w.RunGit("merge", "--no-edit", "origin/library")
-		}
-		require.NotEmpty(f.t, w.RunGit("ls-files", "reverted"))
-		_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
-		require.ErrorContains(f.t, err, "reapplies", test.name)
+		// A REST commit has no earlier id that a merge would have to preserve.
+		input := newCommitRequest("main", base, "rest", "rest\n")
+		input.Land = true
+		require.Equal(t, []string{tip.ID}, f.readCommit(fork.Name, f.createCommit(fork.Name, input)).Parents)
 	}
-}
-
-func testLandingRefusesOnlyMergesThatRestoreAnUndonePart(f *fixture, namespace string) {
-	landed, padding := formatNumberedLines(5, 15), strings.Repeat("x", 4<<20)
-	rewriteLine := func(content, text string) string { return strings.Replace(content, "edited line 15", text, 1) }
-	for caseName, test := range map[string]struct {
-		upstream string
-		// versions has the file of the merge commit and of each later commit.
-		versions  []string
-		isRefused bool
-	}{
-		"partial":    {formatNumberedLines(15), []string{landed}, true},
-		"conflict":   {rewriteLine(formatNumberedLines(15), "theirs"), []string{rewriteLine(landed, "resolved")}, true},
-		"adjacent":   {formatNumberedLines(4, 14), []string{formatNumberedLines(4, 5, 14, 15)}, true},
-		"resolved":   {rewriteLine(landed, "theirs"), []string{rewriteLine(landed, "resolved")}, false},
-		"removed":    {formatNumberedLines(15), []string{landed, formatNumberedLines(10, 15)}, false},
-		"neighbor":   {formatNumberedLines(15), []string{formatNumberedLines(5, 6, 15), formatNumberedLines(6, 15)}, false},
-		"retained":   {formatNumberedLines(15), []string{formatNumberedLines(5, 6, 15)}, true},
-		"reworded":   {formatNumberedLines(5), []string{rewriteLine(formatNumberedLines(5, 14, 15), "reworded")}, true},
-		"large":      {formatNumberedLines(15) + padding, []string{landed + padding}, true},
-		"large-kept": {landed + padding, []string{landed + padding}, false},
-		"deliberate": {formatNumberedLines(15), []string{landed, formatNumberedLines(15), landed}, false},
-	} {
-		name := namespace + "/" + caseName
-		f.createWithLines(name)
-		w := f.cloneRepository(name)
-		f.appendFile(name, "other", []byte("other"))
-		w.CommitFile("lines", []byte(landed))
-		landHead(w)
-		f.appendFile(name, "lines", []byte(test.upstream))
-		if _, err := w.TryGit("pull", "--no-rebase", "--no-commit"); err != nil {
-			require.NotEmpty(f.t, w.RunGit("ls-files", "--unmerged"), "%s: %v", caseName, err)
-		}
-		for _, version := range test.versions {
-			w.CommitFile("lines", []byte(version))
-		}
-		if _, err := w.TryGit("push", "origin", "HEAD:refs/land/main"); test.isRefused {
-			assert.ErrorContains(f.t, err, "reapplies", caseName)
-		} else {
-			assert.NoError(f.t, err, caseName)
-		}
+	for _, invalid := range []string{"squash", "Merge", ""} {
+		f.requireStatus(http.StatusBadRequest, f.AdminToken, "PATCH", "/v1/repos/"+name, api.UpdateRequest{Landing: &invalid})
 	}
-}
-
-func testLandingKeepsARevertAcrossSiblingCopiesAndSplitFiles(f *fixture, namespace string) {
-	for caseName, test := range map[string]struct {
-		keptLines []int
-		isSibling bool
-	}{
-		"sibling-whole": {nil, true}, "sibling-part": {[]int{15}, true}, "sibling-kept": {[]int{5, 15}, true},
-		"split-whole": {nil, false}, "split-kept": {[]int{5, 15}, false},
-	} {
-		name := namespace + "/" + caseName
-		f.createWithLines(name)
-		w := f.cloneRepository(name)
-		w.CommitFile("staged", []byte("staged"))
-		w.RunGit("push", "origin", "HEAD:refs/heads/staging")
-		w.RunGit("reset", "--hard", "HEAD~")
-		f.appendFile(name, "other", []byte("other"))
-		w.CommitFile("lines", []byte(formatNumberedLines(5, 15)))
-		landHead(w)
-		upstream := formatNumberedLines(append(test.keptLines, 10)...)
-		f.appendFile(name, "lines", []byte(upstream))
-		if test.isSibling {
-			w.RunGit("push", "origin", "HEAD:refs/land/staging")
-			w.RunGit("fetch")
-			w.RunGit("reset", "--hard", "origin/staging")
-		} else {
-			other := f.cloneRepository(name)
-			other.RunGit("mv", "lines", "first")
-			other.CommitFile("second", []byte(upstream+"tail\n"))
-			other.RunGit("push")
-		}
-		w.RunGit("pull", "--no-rebase", "--no-edit")
-		if _, err := w.TryGit("push", "origin", "HEAD:refs/land/main"); len(test.keptLines) < 2 {
-			assert.ErrorContains(f.t, err, "reapplies", caseName)
-		} else {
-			assert.NoError(f.t, err, caseName)
-		}
-	}
+	f.requireStatus(http.StatusBadRequest, f.AdminToken, "POST", "/v1/repos", api.CreateRequest{Name: namespace + "/invalid", Landing: "squash"})
 }

@@ -73,35 +73,75 @@ func landHead(w *testcluster.WorkTree) string {
 }
 
 func TestLanding(t *testing.T) {
-	startFixture(t).runSubtests(map[string]func(*fixture, string){
-		"replays":     testLandingReplaysCommits,
+	tests := map[string]func(*fixture, string){
+		"merges":   testLandingMergesCommits,
+		"replays":  testLandingReplaysCommits,
+		"copies":   testLandingSkipsReplayedCopies,
+		"pulls":    testLandingKeepsARevertAfterEveryKindOfPull,
+		"edited":   testLandingReportsAnEditOfARevertedLineAsAConflict,
+		"switched": testLandingByMergeHonorsAnEarlierReplay,
+		"linear":   testLandingByRebaseRefusesAMergingPull,
+		"setting":  testLandingSettingIsInheritedAndValidated,
+		"limits":   testLandingMergesFilesUpToTheLimit,
+	}
+	for name, test := range map[string]func(f *fixture, namespace, landing string){
 		"conflict":    testLandingRejectsConflicts,
 		"repetition":  testLandingNeverLandsTwice,
 		"empty":       testLandingRecordsAnEmptiedCommit,
-		"copies":      testLandingSkipsReplayedCopies,
-		"reapplied":   testLandingRefusesAReappliedCommit,
-		"attributes":  testLandingRefusesAReappliedCommitThatItCannotMerge,
 		"duplicate":   testLandingAcceptsARepeatedChangeThatWasNotUndone,
-		"reordered":   testLandingKeepsTheRevertOfAReordering,
-		"pulls":       testLandingKeepsARevertAfterEveryKindOfPull,
-		"restored":    testLandingAcceptsAMergeAfterTheRevertOfARevert,
-		"renamed":     testLandingKeepsTheRevertOfADeletionInARenamedFile,
-		"merges":      testLandingKeepsARevertAfterAMergingPullWithLaterChanges,
-		"parts":       testLandingRefusesOnlyMergesThatRestoreAnUndonePart,
-		"siblings":    testLandingKeepsARevertAcrossSiblingCopiesAndSplitFiles,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
 		"sizes":       testLandingAcceptsEveryPackSize,
 		"combination": testLandingCombinesWithOtherUpdates,
 		"restricted":  testLandingRevealsNoHiddenCommit,
-		"limits":      testLandingMergesFilesUpToTheLimit,
-		"random":      testLandingMatchesGitRebase,
-	})
+		"random":      testLandingMatchesGit,
+	} {
+		for _, landing := range []string{api.LandingMerge, api.LandingRebase} {
+			tests[name+"-"+landing] = func(f *fixture, namespace string) { test(f, namespace, landing) }
+		}
+	}
+	startFixture(t).runSubtests(tests)
+}
+
+// listLandedParents returns the parents of the commit that a landing of source on tip creates.
+func listLandedParents(landing, tip, source string) []string {
+	if landing == api.LandingRebase {
+		return []string{tip}
+	}
+	return []string{tip, source}
+}
+
+func testLandingMergesCommits(f *fixture, namespace string) {
+	t, name := f.t, namespace+"/app"
+	f.createWithLines(name)
+	f.getNode(0).Call(http.MethodPatch, "/v1/repos/"+name, `{"deny_force_push": true}`, nil)
+	first, second := f.cloneRepository(name), f.cloneRepository(name)
+	firstID := first.CommitFile("lines", []byte(formatNumberedLines(2)))
+	require.Contains(t, landHead(first), "remote: Landed on main as "+firstID)
+
+	second.CommitFile("lines", []byte(formatNumberedLines(15)))
+	secondID := second.CommitFile("directory/new", []byte("new\n"))
+	output := landHead(second)
+	merged := f.readCommit(name, "main")
+	require.Contains(t, output, "remote: Landed on main as "+merged.ID)
+	require.Equal(t, []string{firstID, secondID}, merged.Parents)
+	require.Equal(t, "Merge commit '"+secondID+"' into main\n", merged.Message)
+	require.Equal(t, formatNumberedLines(2, 15), f.readLines(name))
+	second.RunGit("pull", "--ff-only")
+	second.RunGit("fsck", "--strict")
+
+	// The merge of a pull lands on a branch that has moved again.
+	first.CommitFile("lines", []byte(formatNumberedLines(2, 8)))
+	first.RunGit("pull", "--no-rebase", "--no-edit")
+	f.appendFile(name, "lines", []byte(formatNumberedLines(2, 15, 18)))
+	landHead(first)
+	require.Equal(t, formatNumberedLines(2, 8, 15, 18), f.readLines(name))
 }
 
 func testLandingReplaysCommits(f *fixture, namespace string) {
 	t, name := f.t, namespace+"/app"
 	f.createWithLines(name)
+	f.setLanding(name, api.LandingRebase)
 	f.getNode(0).Call(http.MethodPatch, "/v1/repos/"+name, `{"deny_force_push": true}`, nil)
 	first, second := f.cloneRepository(name), f.cloneRepository(name)
 	firstID := first.CommitFile("lines", []byte(formatNumberedLines(2)))
@@ -129,9 +169,10 @@ func testLandingReplaysCommits(f *fixture, namespace string) {
 	require.Equal(t, first.RunGit("rev-parse", "HEAD"), f.readCommit(name, "refs/heads/topic/new").ID)
 }
 
-func testLandingRejectsConflicts(f *fixture, namespace string) {
+func testLandingRejectsConflicts(f *fixture, namespace, landing string) {
 	t, name := f.t, namespace+"/app"
 	base := f.createWithLines(name)
+	f.setLanding(name, landing)
 	w := f.cloneRepository(name)
 	tip := f.createCommit(name, newCommitRequest("main", base, "lines", formatNumberedLines(5)))
 	requireRejection := func(expected string) {
@@ -146,9 +187,11 @@ func testLandingRejectsConflicts(f *fixture, namespace string) {
 	requireRejection("merge conflict in lines)")
 	requireRejection("remote: CONFLICT in lines: the same or adjacent lines")
 
-	w.RunGit("reset", "--hard", base)
-	w.RunGit("merge", "--no-ff", "--no-edit", clean)
-	requireRejection("cannot be replayed")
+	if landing == api.LandingRebase {
+		w.RunGit("reset", "--hard", base)
+		w.RunGit("merge", "--no-ff", "--no-edit", clean)
+		requireRejection("cannot be replayed")
+	}
 	w.RunGit("checkout", "--orphan", "unrelated")
 	w.CommitFile("other", nil)
 	requireRejection("no common ancestor")
@@ -156,9 +199,10 @@ func testLandingRejectsConflicts(f *fixture, namespace string) {
 	require.ErrorContains(t, err, "must point to a commit")
 }
 
-func testLandingNeverLandsTwice(f *fixture, namespace string) {
+func testLandingNeverLandsTwice(f *fixture, namespace, landing string) {
 	t, name := f.t, namespace+"/app"
 	base := f.createWithLines(name)
+	f.setLanding(name, landing)
 	w := f.cloneRepository(name)
 	other := f.createCommit(name, newCommitRequest("main", base, "other", "other\n"))
 	w.CommitFile("lines", []byte(formatNumberedLines(5)))
@@ -168,10 +212,10 @@ func testLandingNeverLandsTwice(f *fixture, namespace string) {
 
 	// A fork has the history but none of the owner's caches.
 	f.getNode(0).ForkRepository(name, namespace+"/fork")
-	w.CommitFile("next", []byte("next\n"))
+	next := w.CommitFile("next", []byte("next\n"))
 	for _, target := range []string{name, namespace + "/fork"} {
 		w.RunGit("push", f.getNode(1).GetRemote(target), "HEAD:refs/land/main")
-		require.Equal(t, []string{reverted}, f.readCommit(target, "main").Parents)
+		require.Equal(t, listLandedParents(landing, reverted, next), f.readCommit(target, "main").Parents)
 		require.Equal(t, formatNumberedLines(), string(f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+target+"/raw?path=lines", nil)))
 	}
 
@@ -179,12 +223,13 @@ func testLandingNeverLandsTwice(f *fixture, namespace string) {
 	w.RunGit("fetch")
 	w.RunGit("push", "--force", "origin", other+":main")
 	landHead(w)
-	require.Equal(t, "4", f.cloneRepository(name).RunGit("rev-list", "--count", "HEAD"))
+	require.Equal(t, "4", f.cloneRepository(name).RunGit("rev-list", "--count", "--no-merges", "HEAD"))
 }
 
-func testLandingRecordsAnEmptiedCommit(f *fixture, namespace string) {
+func testLandingRecordsAnEmptiedCommit(f *fixture, namespace, landing string) {
 	t, name := f.t, namespace+"/app"
 	f.createWithLines(name)
+	f.setLanding(name, landing)
 	w := f.cloneRepository(name)
 	equal := f.appendFile(name, "lines", []byte(formatNumberedLines(5)))
 	w.CommitFile("lines", []byte(formatNumberedLines(5)))
@@ -200,6 +245,7 @@ func testLandingRecordsAnEmptiedCommit(f *fixture, namespace string) {
 func testLandingSkipsReplayedCopies(f *fixture, namespace string) {
 	t, name, fork := f.t, namespace+"/app", namespace+"/fork"
 	f.createWithLines(name)
+	f.setLanding(name, api.LandingRebase)
 	f.getNode(0).ForkRepository(name, fork)
 	f.appendFile(name, "other", []byte("other\n"))
 	f.appendFile(fork, "lines", []byte(formatNumberedLines(5)))
@@ -217,48 +263,10 @@ func testLandingSkipsReplayedCopies(f *fixture, namespace string) {
 	require.Equal(t, formatNumberedLines()+"other", f.cloneRepository(fork).RunGit("show", "HEAD:lines", "HEAD:amended"))
 }
 
-func testLandingRefusesAReappliedCommit(f *fixture, namespace string) {
-	t, name := f.t, namespace+"/app"
-	f.createWithLines(name)
-	w := f.cloneRepository(name)
-	// The change of line 3 is in the context of that of line 5, so git does not recognize the replayed commit.
-	f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
-	w.CommitFile("lines", []byte(formatNumberedLines(5)))
-	landHead(w)
-	f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
-	w.RunGit("pull", "--rebase")
-	for _, landing := range []string{"fast-forward", "replay"} {
-		w.CommitFile("next", []byte(landing))
-		tip := f.readCommit(name, "main").ID
-		_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
-		require.ErrorContains(t, err, "reapplies", landing)
-		require.Equal(t, tip, f.readCommit(name, "main").ID)
-		f.appendFile(name, landing, []byte(landing))
-	}
-
-	w.RunGit("reset", "--hard", "HEAD~2")
-	w.RunGit("commit", "--amend", "--message=Land again")
-	landHead(w)
-	require.Equal(t, formatNumberedLines(3, 5), string(f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+name+"/raw?path=lines", nil)))
-}
-
-func testLandingRefusesAReappliedCommitThatItCannotMerge(f *fixture, namespace string) {
+func testLandingAcceptsARepeatedChangeThatWasNotUndone(f *fixture, namespace, landing string) {
 	name := namespace + "/app"
 	f.createWithLines(name)
-	w := f.cloneRepository(name)
-	f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
-	w.CommitFile("lines", []byte(formatNumberedLines(5)))
-	landHead(w)
-	f.appendFile(name, "lines", []byte(formatNumberedLines(3, 8)))
-	f.appendFile(name, ".gitattributes", []byte("lines merge=union\n"))
-	w.RunGit("pull", "--rebase")
-	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
-	require.ErrorContains(f.t, err, "reapplies")
-}
-
-func testLandingAcceptsARepeatedChangeThatWasNotUndone(f *fixture, namespace string) {
-	name := namespace + "/app"
-	f.createWithLines(name)
+	f.setLanding(name, landing)
 	w := f.cloneRepository(name)
 	f.appendFile(name, "other", []byte("other"))
 	for count := 1; count <= 4; count++ {
@@ -269,50 +277,11 @@ func testLandingAcceptsARepeatedChangeThatWasNotUndone(f *fixture, namespace str
 	}
 }
 
-func testLandingKeepsTheRevertOfAReordering(f *fixture, namespace string) {
-	name := namespace + "/app"
-	f.createWithLines(name)
-	w := f.cloneRepository(name)
-	f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
-	lines := strings.SplitAfter(formatNumberedLines(), "\n")
-	lines[5], lines[6] = lines[6], lines[5]
-	w.CommitFile("lines", []byte(strings.Join(lines, "")))
-	landHead(w)
-	f.appendFile(name, "lines", []byte(formatNumberedLines(1, 3)))
-	f.appendFile(name, ".gitattributes", []byte("lines merge=union\n"))
-	w.RunGit("pull", "--rebase")
-	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
-	require.ErrorContains(f.t, err, "reapplies")
-}
-
-func testLandingKeepsARevertAfterEveryKindOfPull(f *fixture, namespace string) {
-	for _, option := range []string{"--rebase", "--no-rebase"} {
-		for _, isReverted := range []bool{true, false} {
-			name := fmt.Sprint(namespace, "/app", option, "-", isReverted)
-			f.createWithLines(name)
-			w := f.cloneRepository(name)
-			f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
-			w.CommitFile("lines", []byte(formatNumberedLines(5)))
-			w.RunGit("commit", "--amend", "--cleanup=verbatim", "--message=\nChange\n") // A rebase removes the empty line.
-			landHead(w)
-			if isReverted {
-				f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
-			}
-			w.RunGit("pull", option, "--no-edit")
-			w.CommitFile("next", nil)
-			if _, err := w.TryGit("push", "origin", "HEAD:refs/land/main"); isReverted {
-				require.ErrorContains(f.t, err, "reapplies", option)
-			} else {
-				require.NoError(f.t, err, option)
-			}
-		}
-	}
-}
-
-func testLandingAcceptsParallelWriters(f *fixture, namespace string) {
+func testLandingAcceptsParallelWriters(f *fixture, namespace, landing string) {
 	const writerCount, commitCount = 12, 12 // Their packs start a compaction.
 	t, name := f.t, namespace+"/app"
 	f.createWithLines(name)
+	f.setLanding(name, landing)
 	var writers errgroup.Group
 	for writer := range writerCount {
 		w := f.cloneRepository(name, "--depth=1")
@@ -329,13 +298,14 @@ func testLandingAcceptsParallelWriters(f *fixture, namespace string) {
 	require.NoError(t, writers.Wait())
 	clone := f.cloneRepository(name)
 	clone.RunGit("fsck", "--strict")
-	require.Equal(t, strconv.Itoa(1+writerCount*commitCount), clone.RunGit("rev-list", "--count", "--first-parent", "HEAD"))
+	require.Equal(t, strconv.Itoa(1+writerCount*commitCount), clone.RunGit("rev-list", "--count", "--no-merges", "HEAD"))
 	require.Len(t, strings.Fields(clone.RunGit("grep", "-l", strings.Repeat("x", commitCount))), writerCount)
 }
 
-func testLandingUploadsOnlyItsChange(f *fixture, namespace string) {
+func testLandingUploadsOnlyItsChange(f *fixture, namespace, landing string) {
 	t, name := f.t, namespace+"/app"
 	f.getNode(0).CreateRepository(name)
+	f.setLanding(name, landing)
 	upstream := gittest.NewRepository(t, object.SHA1)
 	upstream.AddCommits(9, 30, 200)
 	upstream.RunGit("push", f.getNode(0).GetRemote(name), "main")
@@ -356,13 +326,14 @@ func testLandingUploadsOnlyItsChange(f *fixture, namespace string) {
 		w.CommitFile(fmt.Sprint("result", index), []byte("result\n"))
 		w.RunGit("push", testcluster.NewClient(t, proxy.URL, f.AdminToken).GetRemote(name), "HEAD:refs/land/main")
 		require.InDelta(t, 600, uploadedBytes.Swap(0), 400)
-		require.Equal(t, fmt.Sprintf("Change result%d\n", index), f.readCommit(name, "main").Message)
+		f.requireStatus(200, f.AdminToken, "GET", fmt.Sprint("/v1/repos/", name, "/raw?path=result", index), nil)
 	}
 }
 
-func testLandingAcceptsEveryPackSize(f *fixture, namespace string) {
+func testLandingAcceptsEveryPackSize(f *fixture, namespace, landing string) {
 	t, name := f.t, namespace+"/app"
 	base := f.createWithLines(name)
+	f.setLanding(name, landing)
 	w := f.cloneRepository(name)
 	blobs := map[string]string{}
 	for index, size := range []int{10, 50 << 10, 200 << 10, 800 << 10, 6 << 20} {
@@ -379,9 +350,10 @@ func testLandingAcceptsEveryPackSize(f *fixture, namespace string) {
 	}
 }
 
-func testLandingCombinesWithOtherUpdates(f *fixture, namespace string) {
+func testLandingCombinesWithOtherUpdates(f *fixture, namespace, landing string) {
 	t, name := f.t, namespace+"/app"
 	base := f.createWithLines(name)
+	f.setLanding(name, landing)
 	w := f.cloneRepository(name)
 	tip := f.createCommit(name, newCommitRequest("main", base, "lines", formatNumberedLines(5)))
 	id := w.CommitFile("new", []byte("new\n"))
@@ -394,13 +366,14 @@ func testLandingCombinesWithOtherUpdates(f *fixture, namespace string) {
 
 	w.RunGit("push", "--atomic", "origin", "HEAD~:refs/land/main", "HEAD~:refs/heads/mine")
 	require.Equal(t, id, f.readCommit(name, "mine").ID)
-	require.Equal(t, []string{tip}, f.readCommit(name, "main").Parents)
+	require.Equal(t, listLandedParents(landing, tip, id), f.readCommit(name, "main").Parents)
 	f.cloneRepository(name).RunGit("fsck", "--strict")
 }
 
-func testLandingRevealsNoHiddenCommit(f *fixture, namespace string) {
+func testLandingRevealsNoHiddenCommit(f *fixture, namespace, landing string) {
 	t, parent, fork := f.t, namespace+"/parent", namespace+"/fork"
 	base := f.createWithLines(parent)
+	f.setLanding(parent, landing)
 	hidden := f.createCommit(parent, newCommitRequest("main", base, "secret", "secret\n"))
 	f.getNode(0).Call(http.MethodPost, "/v1/repos/"+parent+"/forks", api.ForkRequest{Name: fork, Commit: base}, nil)
 	command := fmt.Sprintf("%040d %s refs/land/main\x00report-status", 0, hidden)
@@ -415,10 +388,11 @@ func testLandingRevealsNoHiddenCommit(f *fixture, namespace string) {
 	require.Equal(t, "lines\nother\nsecret", f.cloneRepository(fork).RunGit("ls-files"))
 }
 
-func testLandingMatchesGitRebase(f *fixture, namespace string) {
+func testLandingMatchesGit(f *fixture, namespace, landing string) {
 	const historyCount = 80
 	t, name := f.t, namespace+"/app"
 	f.getNode(0).CreateRepository(name)
+	f.setLanding(name, landing)
 	histories := gittest.NewRepository(t, object.SHA1)
 	histories.AddDivergences(0, historyCount)
 	remote := f.getNode(2).GetRemote(name)
@@ -431,9 +405,14 @@ func testLandingMatchesGitRebase(f *fixture, namespace string) {
 			require.ErrorContains(t, err, "merge conflict in")
 			continue
 		}
-		w.RunGit("checkout", "--force", "--detach", source)
-		w.RunGit("rebase", "--reapply-cherry-picks", "origin/"+branch)
-		require.Equal(t, w.RunGit("rev-parse", "HEAD^{tree}"), f.readCommit(name, branch).Tree, branch)
+		expectedTree := "HEAD^{tree}"
+		if landing == api.LandingRebase {
+			w.RunGit("checkout", "--force", "--detach", source)
+			w.RunGit("rebase", "--reapply-cherry-picks", "origin/"+branch)
+		} else {
+			expectedTree = w.RunGit("merge-tree", "origin/"+branch, source)
+		}
+		require.Equal(t, w.RunGit("rev-parse", expectedTree), f.readCommit(name, branch).Tree, branch)
 		landedCount++
 	}
 	require.Greater(t, landedCount, historyCount/3)

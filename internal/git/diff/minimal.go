@@ -15,12 +15,6 @@ const firstSymbolRune = 0xe000
 // MinimizeHunks returns a shortest edit script by Myers' algorithm, which `git diff` uses. hunks is any
 // script for the two texts. It is the result if the algorithm needs more than maxSteps.
 func MinimizeHunks(account *quota.Account, oldText, newText *Text, hunks []Hunk) ([]Hunk, error) {
-	return MinimizeHunksWithSharedLimit(account, oldText, newText, hunks, nil)
-}
-
-// MinimizeHunksWithSharedLimit is MinimizeHunks, but applies maxSteps to the sum of all calls with the same
-// totalStepCount, which it increases. If totalStepCount is nil, the limit applies to this call alone.
-func MinimizeHunksWithSharedLimit(account *quota.Account, oldText, newText *Text, hunks []Hunk, totalStepCount *int) ([]Hunk, error) {
 	oldSide, newSide := newSide(oldText), newSide(newText)
 	symbolCount := countSymbols(oldText, newText)
 	oldRunes, oldLines := oldSide.selectSharedLines(newSide, symbolCount)
@@ -31,18 +25,13 @@ func MinimizeHunksWithSharedLimit(account *quota.Account, oldText, newText *Text
 	}
 	lineCount := len(oldRunes) + len(newRunes)
 	stepCount := lineCount * (lineCount - 2*unchangedCount)
-	stepLimit := maxSteps
-	if totalStepCount != nil && stepCount > 0 { // The estimate can far exceed the steps, so it must not enter the sum.
-		stepLimit = max(maxSteps-*totalStepCount, 0)
-		_, stepCount = measureEditDistance(oldRunes, newRunes, stepLimit)
-		*totalStepCount += stepCount
-	} else if stepCount > maxSteps {
+	if stepCount > maxSteps {
 		_, stepCount = measureEditDistance(oldRunes, newRunes, maxSteps)
 	}
 	if err := account.Spend(int64(stepCount / 4)); err != nil {
 		return nil, err
 	}
-	if stepCount == 0 || stepCount > stepLimit {
+	if stepCount == 0 || stepCount > maxSteps {
 		return hunks, nil
 	}
 	// The zero value has no timeout, and so neither a heuristic nor a result that depends on the clock.

@@ -8,17 +8,9 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
-	"gitfleet/internal/git/revwalk"
 )
 
-// maxBaseDepth bounds the merges of merge bases that one merge needs.
-const maxBaseDepth = 16
-
 var errUnrelated = newRefusal("the commits and the branch have no common ancestor")
-
-func (w *Workspace) newWalker() *revwalk.Walker {
-	return revwalk.NewWalker(w.store, revwalk.NewContextMonitor(w.ctx))
-}
 
 func (w *Workspace) getTreeID(commit odb.Location) object.ID {
 	return w.store.ListPacks()[commit.Pack].Index.GetID(w.store.GetCommit(commit).Tree)
@@ -31,20 +23,43 @@ func (w *Workspace) isMerge(commit odb.Location) bool {
 // CommitMerge merges source into tip and returns the new tip, as `git merge --no-ff` or, with
 // isSquash, as `git merge --squash`. signature is the author and committer. If there is nothing to merge, it returns tip.
 func (w *Workspace) CommitMerge(tip, source odb.Location, isSquash bool, signature, message string) (object.ID, error) {
-	parents := []object.ID{w.store.GetID(tip), w.store.GetID(source)}
-	bases, err := w.newWalker().FindMergeBases(tip, source)
+	bases, err := w.findMergeBases(nil, []odb.Location{tip}, []odb.Location{source})
 	if err != nil || slices.Contains(bases, source) {
-		return parents[0], err
+		return w.store.GetID(tip), err
 	}
 	created := createdCommit{parentTree: w.getTreeID(tip)}
-	created.tree, err = w.MergeCommits(tip, source, bases)
-	if err != nil || isSquash && created.tree == created.parentTree {
-		return parents[0], err
+	created.tree, err = w.mergeCommits(nil, tip, source, bases)
+	switch {
+	case err != nil || isSquash && created.tree == created.parentTree:
+		return w.store.GetID(tip), err
+	case isSquash:
+		return w.addCommit(created, EncodeCommit(created.tree, []object.ID{w.store.GetID(tip)}, signature, message))
 	}
-	if isSquash {
-		parents = parents[:1]
+	return w.addMergeCommit(created.tree, tip, source, signature, message)
+}
+
+// LandByMerge is CommitMerge without isSquash, except that a commit whose copy tip reaches counts as an ancestor
+// of tip. history must be at tip.
+func (w *Workspace) LandByMerge(history *History, tip, source odb.Location, signature, message string) (object.ID, error) {
+	added, landed, err := w.splitAtLanded(history, source)
+	if err != nil || len(added) == 0 {
+		return w.store.GetID(tip), err
 	}
-	return w.addCommit(created, EncodeCommit(created.tree, parents, signature, message))
+	bases, err := w.removeRedundant(history, landed)
+	if err != nil {
+		return object.ID{}, err
+	}
+	tree, err := w.mergeCommits(history, tip, source, bases)
+	if err != nil {
+		return object.ID{}, err
+	}
+	return w.addMergeCommit(tree, tip, source, signature, message)
+}
+
+func (w *Workspace) addMergeCommit(tree object.ID, tip, source odb.Location, signature, message string) (object.ID, error) {
+	w.mergedSources = append(w.mergedSources, source)
+	content := EncodeCommit(tree, []object.ID{w.store.GetID(tip), w.store.GetID(source)}, signature, message)
+	return w.addCommit(createdCommit{tree: tree, parentTree: w.getTreeID(tip)}, content)
 }
 
 // EncodeCommit returns a commit whose author and committer are signature.
@@ -56,9 +71,13 @@ func EncodeCommit(tree object.ID, parents []object.ID, signature, message string
 	return fmt.Appendf(content, "author %s\ncommitter %s\n\n%s\n", signature, signature, strings.TrimSuffix(message, "\n"))
 }
 
-// MergeCommits returns the tree of `git merge`, given the merge bases of the two commits.
-func (w *Workspace) MergeCommits(ourCommit, theirCommit odb.Location, bases []odb.Location) (object.ID, error) {
-	baseTree, err := w.mergeBases(bases, 0)
+// mergeCommits returns the tree of `git merge`, given the merge bases of the two commits. history may be nil.
+func (w *Workspace) mergeCommits(history *History, ourCommit, theirCommit odb.Location, bases []odb.Location) (object.ID, error) {
+	cache := new(virtualBaseCache)
+	if history != nil {
+		cache = &history.getRoot().virtualBases
+	}
+	baseTree, err := baseMerge{w, history, cache}.getBaseTree(bases, 0)
 	if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal && len(bases) > 1 {
 		return object.ID{}, &Refusal{Reason: fmt.Sprintf("the commits have %d merge bases, which cannot be combined: %s", len(bases), refusal.Reason), IsLimit: refusal.IsLimit}
 	}
@@ -66,25 +85,4 @@ func (w *Workspace) MergeCommits(ourCommit, theirCommit odb.Location, bases []od
 		return object.ID{}, err
 	}
 	return w.MergeTrees(baseTree, w.getTreeID(ourCommit), w.getTreeID(theirCommit))
-}
-
-// mergeBases returns the tree of the only base or, as Git does, that of the merge of the bases.
-func (w *Workspace) mergeBases(bases []odb.Location, depth int) (object.ID, error) {
-	switch {
-	case len(bases) == 0:
-		return object.ID{}, errUnrelated
-	case len(bases) == 1:
-		return w.getTreeID(bases[0]), nil
-	case len(bases) > 2 || depth == maxBaseDepth:
-		return object.ID{}, newRefusal("more than 2 bases or %d levels of them are not supported", maxBaseDepth)
-	}
-	olderBases, err := w.newWalker().FindMergeBases(bases[0], bases[1])
-	if err != nil {
-		return object.ID{}, err
-	}
-	olderTree, err := w.mergeBases(olderBases, depth+1)
-	if err != nil {
-		return object.ID{}, err
-	}
-	return w.MergeTrees(olderTree, w.getTreeID(bases[0]), w.getTreeID(bases[1]))
 }

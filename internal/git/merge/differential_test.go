@@ -70,9 +70,9 @@ func compareMerges(t *testing.T, repository *gittest.Repository, pairs []string,
 		fields, ids := strings.Split(records[index], "\x00"), strings.Fields(pair)
 		workspace := NewWorkspace(t.Context(), store)
 		ourCommit, theirCommit := locateCommit(t, store, ids[0]), locateCommit(t, store, ids[1])
-		bases, err := workspace.newWalker().FindMergeBases(ourCommit, theirCommit)
+		bases, err := workspace.findMergeBases(nil, []odb.Location{ourCommit}, []odb.Location{theirCommit})
 		require.NoError(t, err)
-		tree, err := workspace.MergeCommits(ourCommit, theirCommit, bases)
+		tree, err := workspace.mergeCommits(nil, ourCommit, theirCommit, bases)
 		refusal, isRefused := errors.AsType[*Refusal](err)
 		switch {
 		case !isRefused:

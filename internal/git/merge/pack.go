@@ -28,15 +28,18 @@ type packBuilder struct {
 	selected *revwalk.Set
 }
 
-// BuildPack returns a thin pack of the commits that the workspace has created and of their trees and
-// blobs that stored lacks, or nil if there is no such commit. The packs of stored are a prefix of those
-// of the workspace, and contain the parents of the commits.
+// BuildPack returns a thin pack of the commits that the workspace has created and of the objects
+// behind them that stored lacks, or nil if there is no such commit. The packs of stored are a prefix of those
+// of the workspace, and contain the first parents of the commits.
 func (w *Workspace) BuildPack(stored *odb.Store, maxBytes int) ([]byte, error) {
 	if !w.HasCommits() {
 		return nil, nil
 	}
 	const usualBytes = 2 << 10
 	b := packBuilder{Workspace: w, stored: stored, maxBytes: maxBytes, data: make([]byte, pack.HeaderSize, usualBytes), packed: map[object.ID]bool{}}
+	if err := b.addMergedCommits(); err != nil {
+		return nil, err
+	}
 	for _, commit := range w.commits {
 		if err := b.addEntry(object.TypeCommit, commit.id, w.created[commit.id], object.ID{}, nil); err != nil {
 			return nil, err
@@ -47,6 +50,36 @@ func (w *Workspace) BuildPack(stored *odb.Store, maxBytes int) ([]byte, error) {
 	}
 	pack.AppendHeader(b.data[:0], uint32(len(b.packed)))
 	return slices.Clone(pack.AppendChecksum(b.data, w.format)), nil
+}
+
+// addMergedCommits adds what b.stored lacks of the history of b.mergedSources. An agent that does not pull sends
+// its landed commits again with each landing, and they are not stored again.
+func (b *packBuilder) addMergedCommits() error {
+	commits, _, err := b.splitHistory(b.mergedSources, func(commit odb.Location) (bool, error) {
+		id := b.store.GetID(commit)
+		_, hasSource := b.findUnstoredCopy(id)
+		return !hasSource || b.stored.HasUnrestrictedCopy(id.Bytes()), nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, commit := range slices.Backward(commits) {
+		parents, err := b.walker.AppendParents(make([]odb.Location, 0, 2), commit)
+		if err != nil {
+			return err
+		}
+		var parentTree object.ID
+		if len(parents) > 0 {
+			parentTree = b.getTreeID(parents[0])
+		}
+		if err := b.addObjectEntry(object.TypeCommit, b.store.GetID(commit), object.ID{}); err != nil {
+			return err
+		}
+		if err := b.addNode(diff.Node{Mode: object.ModeTree, ID: b.getTreeID(commit)}, parentTree); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // SelectNeededObjects returns the trees and blobs that BuildPack would take from the packs that stored
@@ -84,10 +117,15 @@ func (b *packBuilder) addNode(node diff.Node, baseID object.ID) error {
 		}
 		return nil
 	}
-	if hasSource && !b.hasInternalBase(source) {
-		return b.copyEntry(node.ID, source)
+	return b.addObjectEntry(node.Mode.GetType(), node.ID, baseID)
+}
+
+// addObjectEntry copies the entry of id if it can, and otherwise encodes its content.
+func (b *packBuilder) addObjectEntry(objectType object.Type, id, baseID object.ID) error {
+	if source, hasSource := b.findUnstoredCopy(id); hasSource && !b.hasInternalBase(source) {
+		return b.copyEntry(id, source)
 	}
-	content, isRead, err := b.readSmallObject(node.ID)
+	content, isRead, err := b.readSmallObject(id)
 	if !isRead {
 		return cmp.Or(err, ErrPackTooLarge)
 	}
@@ -95,7 +133,7 @@ func (b *packBuilder) addNode(node diff.Node, baseID object.ID) error {
 	if err != nil {
 		return err
 	}
-	return b.addEntry(node.Mode.GetType(), node.ID, content, baseID, baseContent)
+	return b.addEntry(objectType, id, content, baseID, baseContent)
 }
 
 // findUnstoredCopy looks id up in the packs that b.stored does not have.

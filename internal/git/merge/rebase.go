@@ -11,34 +11,19 @@ import (
 	"gitfleet/internal/git/odb"
 )
 
-const (
-	// MaxReplayedCommits bounds the commits of one rebase.
-	MaxReplayedCommits = 1000
-	// originHeader names, in a replayed commit, the commit that it was made from. A commit that is
-	// replayed again has a second one for the first original, which all of its copies share.
-	originHeader   = "landed-from "
-	maxOriginCount = 2
-	// treeHeader repeats the tree of a replayed commit. Git keeps unknown headers when it amends a
-	// commit, so only one that still has this tree is a copy of its origins.
-	treeHeader = "landed-tree "
-)
+// MaxReplayedCommits bounds the commits of one rebase.
+const MaxReplayedCommits = 1000
 
 // Rebase replays onto tip the commits up to source that have not landed there, as `git cherry-pick`
 // would, and returns the new tip. A commit whose changes tip already has becomes an empty commit, whose
 // originHeader is the only record that it has landed. history must be at tip.
-func (w *Workspace) Rebase(history *History, filter *CopyFilter, tip, source odb.Location, now time.Time) (object.ID, error) {
-	commits, parent, err := w.listUnlandedCommits(history, tip, source)
+func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.Time) (object.ID, error) {
+	commits, parent, err := w.listUnlandedCommits(history, source)
 	if err != nil {
 		return object.ID{}, err
 	}
 	if len(commits) > 1 && w.copiesPaths() {
 		return object.ID{}, newRefusal("the parent of the commit is not on the branch")
-	}
-	if err := w.checkReappliedCommits(filter, commits, tip, parent); err != nil {
-		return object.ID{}, err
-	}
-	if err := w.checkRepeatedCopies(history, filter, commits, tip); err != nil {
-		return object.ID{}, err
 	}
 	newTip := createdCommit{id: w.store.GetID(tip), tree: w.getTreeID(tip)}
 	for _, commit := range slices.Backward(commits) {
@@ -62,7 +47,7 @@ func (w *Workspace) pickCommit(history *History, tip createdCommit, commit, pare
 		return tip, err
 	}
 	origins := append([]object.ID{id}, parseOrigins(w.format, original)...)
-	if slices.ContainsFunc(origins[1:], history.contains) {
+	if slices.ContainsFunc(origins[1:], func(origin object.ID) bool { return history.getEntry(origin).hasLanded() }) {
 		return tip, nil
 	}
 	created := createdCommit{parentTree: tip.tree}
@@ -74,70 +59,29 @@ func (w *Workspace) pickCommit(history *History, tip createdCommit, commit, pare
 	return created, err
 }
 
-// listUnlandedCommits returns, newest first, the commits from source down to but excluding parent, the
-// newest that is on the branch or has landed there. A landing is all or nothing, so the ancestors of parent have landed too.
-func (w *Workspace) listUnlandedCommits(history *History, tip, source odb.Location) (commits []odb.Location, parent odb.Location, err error) {
-	walker := w.newWalker()
-	hasLanded := func(commit odb.Location) bool { return history.contains(w.store.GetID(commit)) }
-	for next := []odb.Location{source}; len(next) > 0; {
-		commit := next[0]
-		commits = append(commits, commit)
-		generation := w.store.GetCommit(commit).Generation
-		depth := int(w.store.GetCommit(tip).Generation) - int(generation)
-		if depth >= MaxCommitsBehind {
-			return nil, parent, errTooFarBehind
-		}
-		history.recordSearch(depth)
-		if err := history.deepen(w.store, walker, generation); err != nil {
-			return nil, parent, err
-		}
-		if hasLanded(commit) || len(commits) > MaxCommitsBehind {
-			break
-		}
-		next, err = walker.AppendParents(next[:0], commit)
-		if err != nil {
-			return nil, parent, err
-		}
-	}
-	if err := w.completeHistory(history, tip, commits); err != nil {
+// listUnlandedCommits returns, newest first, the commits from source down to but excluding parent, the newest that has landed.
+func (w *Workspace) listUnlandedCommits(history *History, source odb.Location) (commits []odb.Location, parent odb.Location, err error) {
+	commits, landed, err := w.splitAtLanded(history, source)
+	switch mergeIndex := slices.IndexFunc(commits, w.isMerge); {
+	case err != nil:
 		return nil, parent, err
-	}
-	// A replayed commit may have a lower generation than its origin, and was then indexed late.
-	count := slices.IndexFunc(commits, hasLanded)
-	if count < 0 {
-		count = len(commits)
-	}
-	switch mergeIndex := slices.IndexFunc(commits[:count], w.isMerge); {
 	case mergeIndex >= 0:
 		return nil, parent, newRefusal("merge commit %.12s cannot be replayed; rebase it with git, or use the merge strategy", w.store.GetID(commits[mergeIndex]))
-	case count > MaxReplayedCommits:
+	case len(commits) > MaxReplayedCommits:
 		return nil, parent, NewLimitRefusal("more than %d commits would be replayed", MaxReplayedCommits)
-	case count == len(commits):
+	case len(landed) == 0:
 		return nil, parent, errUnrelated
 	}
-	return commits[:count], commits[count], nil
+	return commits, landed[0], nil
 }
 
-// completeHistory indexes every commit of the branch that can be an origin or a copy of one of commits, a chain
-// whose newest is first. None is among their ancestors. On a branch without merge commits, the copy of an
-// original descends from the landed parent of that original, so history already has it.
-func (w *Workspace) completeHistory(history *History, tip odb.Location, commits []odb.Location) error {
-	needsRange := history.hasKey(mergeKey)
-	for _, commit := range commits[:min(len(commits), MaxReplayedCommits)] {
-		if needsRange || history.contains(w.store.GetID(commit)) {
-			break
-		}
-		content, err := w.store.Read(commit)
-		if err != nil {
-			return err
-		}
-		needsRange = len(parseOrigins(w.format, content)) > 0
-		w.store.GetAccount().Uncharge(int64(len(content)))
+// IsLinearExtension reports whether source descends from tip through commits that each have one parent.
+func (w *Workspace) IsLinearExtension(tip, source odb.Location) (_ bool, err error) {
+	parents := []odb.Location{source}
+	for len(parents) == 1 && w.store.GetCommit(parents[0]).Generation > w.store.GetCommit(tip).Generation && err == nil {
+		parents, err = w.walker.AppendParents(parents[:0], parents[0])
 	}
-	if !needsRange {
-		return nil
-	}
-	return history.indexRange(w.store, w.newWalker(), tip, commits[0])
+	return len(parents) == 1 && parents[0] == tip, err
 }
 
 // replayCommit copies the commit original with another tree, parent and committer time. It omits signatures, which would not verify.

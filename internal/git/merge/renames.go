@@ -6,7 +6,6 @@ import (
 
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/git/spill"
 )
 
 const (
@@ -65,7 +64,7 @@ func (m *treeMerge) collectChanges(deleted, added *[]diff.Change) *diff.TreeComp
 }
 
 func (m *treeMerge) collectDeletions(deleted *[]diff.Change, path string, oldNode, newNode diff.Node) error {
-	if !oldNode.Exists() || m.prefersOurs { // These deletions can only cause conflicts.
+	if !oldNode.Exists() {
 		return nil
 	}
 	return m.collectChanges(deleted, nil).CompareNodes(path, oldNode, newNode)
@@ -92,11 +91,6 @@ func (m *treeMerge) followRename(side int, edit diff.Change, deleted, added []di
 		m.addConflict(edit.Path, "changed on one side, and deleted or ambiguously renamed on the other")
 		return err
 	}
-	return m.addRenameTarget(side, edit, target)
-}
-
-// addRenameTarget records that side has renamed the file of edit to target.
-func (m *treeMerge) addRenameTarget(side int, edit, target diff.Change) error {
 	if m.renames.targets == nil {
 		m.renames.targets, m.renames.isAboveTarget = map[string][3]diff.Node{}, map[string]bool{}
 	}
@@ -121,12 +115,6 @@ func (m *treeMerge) checkRenames(roots [3]object.ID) error {
 		var deleted, added []diff.Change
 		if err := m.collectChanges(&deleted, &added).CompareTrees("", roots[base], roots[side]); err != nil {
 			return err
-		}
-		if m.prefersOurs {
-			if err := m.followTrialRenames(side, roots[base], deleted, added); err != nil {
-				return err
-			}
-			continue
 		}
 		for _, edit := range m.renames.editedSources[side] {
 			if err := m.followRename(side, edit, deleted, added); err != nil || m.hasEnoughConflicts() {
@@ -191,7 +179,7 @@ func (m *treeMerge) mayBeSimilar(first, second diff.Node) (bool, error) {
 	if err := cmp.Or(firstErr, secondErr); err != nil || 100*min(firstSize, secondSize) < minRenamePercent*largerSize {
 		return false, err
 	}
-	if largerSize > diff.MaxTextBytes && !m.prefersOurs {
+	if largerSize > diff.MaxTextBytes {
 		return true, nil
 	}
 	firstSignature, firstErr := m.getSignature(first.ID)
@@ -220,17 +208,8 @@ func (m *treeMerge) getSignature(id object.ID) (diff.Signature, error) {
 	if m.renames.signatures == nil {
 		m.renames.signatures = map[object.ID]diff.Signature{}
 	}
-	size, err := m.getSize(id)
-	if err := cmp.Or(err, m.chargeRenameCheck(0, int(size))); err != nil {
-		return diff.Signature{}, err
-	}
-	content, isRead, err := m.readSmallObject(id)
-	if !isRead && err == nil {
-		var buffer *spill.Buffer
-		content, buffer, err = m.mapBlob(id)
-		defer buffer.Release()
-	}
+	content, err := m.readObject(id)
 	signature := diff.ComputeSignature(content)
 	m.renames.signatures[id] = signature
-	return signature, cmp.Or(err, m.chargeRenameCheck(changeBytes+signature.GetSize(), 0))
+	return signature, cmp.Or(err, m.chargeRenameCheck(changeBytes+signature.GetSize(), len(content)))
 }

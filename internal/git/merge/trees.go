@@ -33,10 +33,6 @@ type treeMerge struct {
 	conflicts     []model.Conflict
 	conflictBytes int
 	renames       renameCheck
-	// isCondensed is set if a line stands for a chunk of lines. prefersOurs then resolves no conflicting lines.
-	isCondensed bool
-	// isLargeText and hasMyersHunks together have the same effect, because Git may align repeated lines without a conflict.
-	isLargeText, hasMyersHunks bool
 }
 
 // MergeTrees returns the tree that has the changes from baseID to both oursID and theirsID.
@@ -74,7 +70,7 @@ func (m *treeMerge) hasEnoughConflicts() bool {
 }
 
 func (m *treeMerge) addConflict(path, reason string) {
-	if !m.hasEnoughConflicts() && !m.prefersOurs {
+	if !m.hasEnoughConflicts() {
 		m.conflictBytes += len(path)
 		m.conflicts = append(m.conflicts, model.Conflict{Path: path, Reason: reason})
 	}
@@ -226,7 +222,7 @@ func (m *treeMerge) mergeNodes(path string, nodes [3]diff.Node) (diff.Node, erro
 	return diff.Node{Mode: object.ModeTree, ID: id}, err
 }
 
-// mergeFile merges a file that both sides changed. After a conflict its result is ours.
+// mergeFile merges a file that both sides changed. After a conflict its result is arbitrary.
 func (m *treeMerge) mergeFile(path string, nodes [3]diff.Node) (merged diff.Node, err error) {
 	merged = nodes[ours]
 	if merged.Mode == nodes[base].Mode {
@@ -247,7 +243,6 @@ func (m *treeMerge) mergeFile(path string, nodes [3]diff.Node) (merged diff.Node
 	}
 	if conflict != "" {
 		m.addConflict(path, conflict)
-		return nodes[ours], err
 	}
 	return merged, err
 }

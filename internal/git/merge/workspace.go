@@ -7,12 +7,14 @@ package merge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/model"
 )
 
@@ -38,6 +40,11 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return r.Reason }
 
+func isRefusal(err error) bool {
+	_, found := errors.AsType[*Refusal](err)
+	return found
+}
+
 func newRefusal(format string, arguments ...any) error {
 	return &Refusal{Reason: fmt.Sprintf(format, arguments...)}
 }
@@ -56,25 +63,17 @@ type Workspace struct {
 	KeptModePaths []string
 	// OverwritesPaths allows our version of CopiedPaths to differ from that of the base.
 	OverwritesPaths bool
-	// prefersOurs resolves conflicting lines and files to our version, and ignores merge attributes.
-	// The result may differ from that of Git, so it must not be stored.
-	prefersOurs bool
-	// localTree accompanies prefersOurs. It is their tree in the merge that is checked, whose changes influence the renames that Git finds.
-	localTree object.ID
-	// acceptsAppliedHunks resolves conflicting lines to our version if that has their hunks. The result must not be stored either.
-	acceptsAppliedHunks bool
-	// myersStepCount is the sum of the steps of compareTexts, whose limit bounds the duration of a trial merge of many files.
-	myersStepCount int
-	// identityReadCount is the number of calls of readIdentity.
-	identityReadCount int
 
 	ctx                     context.Context
 	store                   *odb.Store
+	walker                  *revwalk.Walker
 	format                  object.Format
 	created                 map[object.ID][]byte
 	createdBytes, readBytes int64
 	// commits lists the created commits, oldest first.
 	commits []createdCommit
+	// mergedSources has the second parent of each of those that is a merge.
+	mergedSources []odb.Location
 }
 
 // createdCommit is a commit with its tree and that of its first parent.
@@ -82,7 +81,8 @@ type createdCommit struct{ id, tree, parentTree object.ID }
 
 // NewWorkspace returns a workspace that reads store and charges its account.
 func NewWorkspace(ctx context.Context, store *odb.Store) *Workspace {
-	return &Workspace{ctx: ctx, store: store, format: store.GetFormat(), created: map[object.ID][]byte{}}
+	walker := revwalk.NewWalker(store, revwalk.NewContextMonitor(ctx))
+	return &Workspace{ctx: ctx, store: store, walker: walker, format: store.GetFormat(), created: map[object.ID][]byte{}}
 }
 
 // Release refunds the memory of the objects that the workspace has read and created.

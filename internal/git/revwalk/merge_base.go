@@ -1,17 +1,23 @@
 package revwalk
 
 import (
+	"slices"
+
 	"gitfleet/internal/git/odb"
 )
 
-// FindMergeBases returns the common ancestors of two commits that are not ancestors of another
-// one, highest generation first.
-func (w *Walker) FindMergeBases(first, second odb.Location) (bases []odb.Location, err error) {
+// FindMergeBases returns the commits that one of first and one of second reach, and that are not ancestors of
+// another such commit, highest generation first.
+func (w *Walker) FindMergeBases(first, second []odb.Location) (bases []odb.Location, err error) {
 	var fromFirst, fromSecond Set
-	fromFirst.Add(first)
-	fromSecond.Add(second)
+	for _, commit := range first {
+		fromFirst.Add(commit)
+	}
+	for _, commit := range second {
+		fromSecond.Add(commit)
+	}
 	var queue commitQueue
-	parents := []odb.Location{first, second}
+	parents := slices.Concat(first, second)
 	queue.pushAll(w.store, parents, false)
 	for queue.includedCount > 0 {
 		// An excluded commit is an ancestor of a base.

@@ -3,31 +3,17 @@ package actor
 import (
 	"slices"
 
-	"github.com/maypok86/otter/v2"
-
 	"gitfleet/internal/git/merge"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
-	"gitfleet/internal/model"
 	"gitfleet/internal/worker/layer"
 )
 
 const (
 	// An actor keeps the histories of the branches of its last landings, within both limits.
-	maxHistoryCount = 8
-	maxHistoryBytes = 10 << 20
-	// A worker keeps the copy filters of maxSharedFilterCount families, of at most 1.5 MB each,
-	// if their extension has read minSharedFilterReads commits.
-	maxSharedFilterCount = 4
-	minSharedFilterReads = 1000
+	maxHistoryCount = 256
+	maxHistoryBytes = 14 << 20
 )
-
-// sharedFilterCache has the read-only filter from which the actors of a family of forks start.
-type sharedFilterCache = otter.Cache[model.RepoID, *merge.CopyFilter]
-
-func newSharedFilterCache() *sharedFilterCache {
-	return otter.Must(&otter.Options[model.RepoID, *merge.CopyFilter]{MaximumSize: maxSharedFilterCount})
-}
 
 type branchHistory struct {
 	branch  string
@@ -37,7 +23,6 @@ type branchHistory struct {
 // historyCache is what an actor keeps between two batches. The newest entry is first.
 type historyCache struct {
 	entries []branchHistory
-	copies  merge.CopyFilter
 	size    int64
 }
 
@@ -54,8 +39,6 @@ type branchHistories struct {
 	actor         *actor
 	committedRefs layer.Refs
 	cache         *historyCache
-	sharedFilters *sharedFilterCache
-	family        model.RepoID
 	// overlays follow the tips within the batch.
 	overlays map[string]*merge.History
 }
@@ -66,16 +49,7 @@ func (h *branchHistories) acquireCache() {
 	}
 	if h.cache == nil {
 		h.cache = new(historyCache)
-		if shared, found := h.sharedFilters.GetIfPresent(h.family); found {
-			h.cache.copies = shared.Clone()
-		}
 	}
-}
-
-// getCopyFilter returns the filter of all branches. The copies of a batch that never commits are only false positives.
-func (h *branchHistories) getCopyFilter() *merge.CopyFilter {
-	h.acquireCache()
-	return &h.cache.copies
 }
 
 // advanceHistory returns the history of tip, the current value of branch.
@@ -110,16 +84,11 @@ func (h *branchHistories) release() {
 	if h.cache == nil {
 		return
 	}
-	if built := h.cache.copies; built.CountReadCommits() >= minSharedFilterReads {
-		h.cache.copies = built.Clone()
-		h.sharedFilters.Set(h.family, &built)
-	}
 	kept := new(historyCache)
 	for _, entry := range h.cache.entries {
 		if size := kept.size + entry.history.GetSize(); size <= maxHistoryBytes && len(kept.entries) < maxHistoryCount {
 			kept.entries, kept.size = append(kept.entries, entry), size
 		}
 	}
-	kept.copies, kept.size = h.cache.copies, kept.size+h.cache.copies.GetSize()
 	h.actor.histories.Store(kept)
 }

@@ -56,7 +56,6 @@ type Host struct {
 	layerLoads  *scheduler.Queue
 	layerFlight singleflight.Group
 	deltaBases  *deltaBaseCache
-	copyFilters *sharedFilterCache
 	checkpoints checkpointLocks
 
 	deriveFlight    singleflight.Group
@@ -79,7 +78,6 @@ func NewHost(config Config) *Host {
 		derived:       newDerivedCache(),
 		resident:      newResidentSet(config, objects),
 		ownLoads:      newLoadQueue("own-loads"),
-		copyFilters:   newSharedFilterCache(),
 		deltaBases:    newDeltaBaseCache(),
 		layerLoads:    newLoadQueue("layer-loads"),
 	}

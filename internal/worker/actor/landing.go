@@ -26,6 +26,8 @@ const (
 	maxLandedBytes = model.MaxRowPackBytes
 	// maxBatchLandedBytes keeps the effect of many such pushes well below the limit of a log entry.
 	maxBatchLandedBytes = 8 * maxLandedBytes
+	// mergeIdentity is the author and committer of the merge commit of a Git client's landing.
+	mergeIdentity = "gitfleet <gitfleet@localhost>"
 )
 
 var errLandedBytes = merge.NewLimitRefusal("the merged files, directories and commits need more than %d compressed bytes; merge with git and push", maxLandedBytes)
@@ -44,15 +46,19 @@ func (p *push) resolveLandings() {
 	p.effectBuilder.store = p.store
 	p.mutation = new(*p.mutation)
 	p.mutation.Updates = slices.Clone(p.mutation.Updates)
-	isFromGit := p.mutation.Landing == nil
-	p.mutation.Landing = cmp.Or(p.mutation.Landing, new(model.LandingOptions))
+	if p.isFromGit = p.mutation.Landing == nil; p.isFromGit {
+		p.mutation.Landing = &model.LandingOptions{Strategy: model.StrategyMerge}
+		if p.effectBuilder.state.Landing == model.LandingRebase {
+			p.mutation.Landing.Strategy = model.StrategyRebase
+		}
+	}
 	versionErr := protocol.CheckLandingVersion(p.mutation.Updates, p.effectBuilder.clusterVersion)
 	for index, update := range p.iterateRemaining {
 		switch {
 		case !protocol.IsLanding(*update):
 		case versionErr != nil:
 			p.rejectUpdate(index, versionErr.Error())
-		case isFromGit && protocol.ResolveLandingBranch(*update, "") == protocol.BranchPrefix:
+		case p.isFromGit && protocol.ResolveLandingBranch(*update, "") == protocol.BranchPrefix:
 			// A resent push would land again if the default branch had changed.
 			p.rejectUpdate(index, "name the branch instead of HEAD, as in "+protocol.LandingPrefix+p.effectBuilder.state.DefaultBranch)
 		case len(p.landings) == maxLandings:
@@ -143,16 +149,11 @@ func (p *push) computeLanding(ctx context.Context, update *model.RefUpdate, useO
 // applyStrategy returns the new tip of branch.
 func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, branch string, tip, source odb.Location) (object.ID, error) {
 	options, walker := p.mutation.Landing, p.newWalker(ctx)
-	if options.Strategy == model.StrategyMerge || options.Strategy == model.StrategySquash {
+	if !p.isFromGit && (options.Strategy == model.StrategyMerge || options.Strategy == model.StrategySquash) {
 		return workspace.CommitMerge(tip, source, options.Strategy == model.StrategySquash, options.Signature, options.Message)
 	}
-	if distance := int(p.store.GetCommit(source).Generation) - int(p.store.GetCommit(tip).Generation); distance == 1 || distance > 1 && len(options.CopiedPaths) == 0 {
-		if isFastForward, err := walker.HasAncestor(source, tip); isFastForward || err != nil {
-			if err == nil && options.Strategy == model.StrategyRebase {
-				err = workspace.CheckFastForward(p.effectBuilder.histories.getCopyFilter(), tip, source)
-			}
-			return p.store.GetID(source), err
-		}
+	if isFastForward, err := p.isFastForward(ctx, workspace, tip, source); isFastForward || err != nil {
+		return p.store.GetID(source), err
 	}
 	if options.Strategy == model.StrategyFastForward {
 		if isMerged, err := walker.HasAncestor(tip, source); isMerged || err != nil {
@@ -164,7 +165,24 @@ func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, br
 	if err != nil {
 		return object.ID{}, err
 	}
-	return workspace.Rebase(history, p.effectBuilder.histories.getCopyFilter(), tip, source, time.UnixMilli(p.effectBuilder.effect.Time))
+	now := time.UnixMilli(p.effectBuilder.effect.Time)
+	if options.Strategy == model.StrategyRebase {
+		return workspace.Rebase(history, tip, source, now)
+	}
+	message := fmt.Sprintf("Merge commit '%s' into %s", p.store.GetID(source), strings.TrimPrefix(branch, protocol.BranchPrefix))
+	return workspace.LandByMerge(history, tip, source, fmt.Sprintf("%s %d +0000", mergeIdentity, now.Unix()), message)
+}
+
+// isFastForward reports whether the branch moves from tip to source.
+func (p *push) isFastForward(ctx context.Context, workspace *merge.Workspace, tip, source odb.Location) (bool, error) {
+	switch distance := int(p.store.GetCommit(source).Generation) - int(p.store.GetCommit(tip).Generation); {
+	case distance < 1 || distance > 1 && len(p.mutation.Landing.CopiedPaths) > 0:
+		return false, nil
+	case p.isFromGit && p.mutation.Landing.Strategy == model.StrategyRebase:
+		// A merge of the tip can bring in the original of a replayed commit, and with it a change that was reverted.
+		return workspace.IsLinearExtension(tip, source)
+	}
+	return p.newWalker(ctx).HasAncestor(source, tip)
 }
 
 // addLandedPack packs the commits of workspace and validates them like a pushed pack.
@@ -210,10 +228,10 @@ func (p *push) addLandedPack(ctx context.Context, workspace *merge.Workspace) er
 }
 
 // buildLandedPack returns the pack of the commits of workspace, and the store that it extends. Where it can, it
-// copies what they need of the pushed pack, so that the commits that were replaced are not stored.
+// copies what they need of the pushed pack, so that commits that were replaced or sent again are not stored.
 func (p *push) buildLandedPack(workspace *merge.Workspace) (data []byte, stored *odb.Store, err error) {
 	stored = cmp.Or(p.reducedStore, p.store)
-	if p.reducedStore == nil && len(p.mutation.Updates) == 1 && p.mutation.Landing.Strategy != model.StrategyMerge {
+	if p.reducedStore == nil && len(p.mutation.Updates) == 1 && (p.isFromGit || p.mutation.Landing.Strategy != model.StrategyMerge) {
 		data, err = workspace.BuildPack(p.effectBuilder.store, model.MaxInlinePackBytes)
 		if !errors.Is(err, merge.ErrPackTooLarge) {
 			return data, p.effectBuilder.store, err

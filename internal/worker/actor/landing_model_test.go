@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -115,51 +114,12 @@ func (m *landingModel) pushAmendment(id object.ID) object.ID {
 	return m.pushChange(headers, m.getCommit(id).files, false)
 }
 
-// restoresRemovedFileByMerge reports whether source has a file that tip has removed, and a merge of the commit that added it with its copy.
-func (m *landingModel) restoresRemovedFileByMerge(tip, source object.ID) bool {
-	for name := range m.getCommit(source).files {
-		if !m.getCommit(tip).files[name] && m.mergesOriginalWithCopy(tip, source, "change "+strings.TrimLeft(name, "0")+"\n") {
-			return true
-		}
-	}
-	return false
-}
-
-// mergesOriginalWithCopy reports whether source adds a merge to tip in which only one parent has an unlanded commit with message,
-// and only another has a landed one.
-func (m *landingModel) mergesOriginalWithCopy(tip, source object.ID, message string) bool {
-	landed := m.collectAncestors(tip)
-	hasExclusiveCommit := func(parent, otherParent object.ID, isLanded bool) bool {
-		excluded := m.collectAncestors(otherParent)
-		for id := range m.collectAncestors(parent) {
-			if !excluded[id] && landed[id] == isLanded && m.getCommit(id).message == message {
-				return true
-			}
-		}
-		return false
-	}
-	for id := range m.collectAncestors(source) {
-		for _, local := range m.getCommit(id).parents {
-			for _, upstream := range m.getCommit(id).parents {
-				if !landed[id] && local != upstream && hasExclusiveCommit(local, upstream, false) && hasExclusiveCommit(upstream, local, true) {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
 func (m *landingModel) landCommit(branch string, source object.ID, strategy model.Strategy) {
 	mutation := newLanding(strategy, source, nil)
 	mutation.Updates[0].Name, mutation.Landing.Message = protocol.LandingPrefix+branch, m.newMessage()
 	result, oldTip := m.repository.push(mutation).Results[0], m.tips[branch]
 	if len(result.Rejections) > 0 {
-		expectedPattern := "merge commit|merge bases"
-		if m.restoresRemovedFileByMerge(oldTip, source) {
-			expectedPattern += "|merge.* reapplies"
-		}
-		require.Regexp(m.t, expectedPattern, result.Rejections[0])
+		require.Regexp(m.t, "merge commit|merge bases", result.Rejections[0])
 		return
 	}
 	m.tips[branch] = result.Landings[0].New
@@ -186,6 +146,31 @@ func (m *landingModel) landCommit(branch string, source object.ID, strategy mode
 		}
 	}
 	require.Equal(m.t, files, m.getCommit(m.tips[branch]).files)
+}
+
+// landFromGit lands source as a Git client does by default. It must add exactly the commits that the branch lacks.
+func (m *landingModel) landFromGit(branch string, source object.ID) {
+	oldTip := m.tips[branch]
+	result := m.repository.push(newMutation(nil, model.RefUpdate{Name: protocol.LandingPrefix + branch, New: source})).Results[0]
+	if len(result.Rejections) > 0 { // All commits have one time, so Git has no defined order for their bases either.
+		require.Contains(m.t, result.Rejections[0], "depends on their order")
+		return
+	}
+	m.tips[branch] = result.Landings[0].New
+	hasLanded := false
+	for id := range m.collectAncestors(oldTip) {
+		commit := m.getCommit(id)
+		isCopy := commit.message == m.getCommit(source).message && bytes.Contains(commit.content, []byte("landed-from "+source.String()))
+		hasLanded = hasLanded || id == source || isCopy
+	}
+	switch {
+	case hasLanded:
+		require.Equal(m.t, oldTip, m.tips[branch])
+	case m.collectAncestors(source)[oldTip]:
+		require.Equal(m.t, source, m.tips[branch])
+	default:
+		require.Equal(m.t, []object.ID{oldTip, source}, m.getCommit(m.tips[branch]).parents)
+	}
 }
 
 // newLandingModel returns a model whose branches are at the root commit, sources[0].
@@ -220,12 +205,16 @@ func runLandingModel(t *testing.T, seed uint64) {
 		case choice < 14:
 			m.repository.node.restartHosts() // Empties the cache of histories.
 		}
-		m.landCommit(branches[m.random.IntN(len(branches))], source, strategy)
+		if branch := branches[m.random.IntN(len(branches))]; seed >= 40 && m.random.IntN(3) == 0 {
+			m.landFromGit(branch, source)
+		} else {
+			m.landCommit(branch, source, strategy)
+		}
 	}
 }
 
 func TestHost_Prepare_landsEachChangeOnceInRandomHistories(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(50) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runLandingModel(t, seed) })
 	}
 }

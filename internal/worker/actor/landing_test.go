@@ -130,6 +130,7 @@ func TestHost_Prepare_landingKeepsTheObjectsOfTheOtherUpdatesOfItsPush(t *testin
 		other := model.RefUpdate{Name: pushedName, New: source}
 		for _, updates := range [][]model.RefUpdate{{rebase, other}, {other, rebase}} {
 			r := node.createRepository()
+			r.state.Landing = model.LandingRebase
 			r.pushAccepted(newMutation(baseData, model.RefUpdate{Name: "refs/heads/behind", New: base}))
 			r.pushAccepted(newMutation(tipData, model.RefUpdate{Name: mainBranch, New: tip}))
 			require.Empty(t, r.push(newMutation(sourceData, updates...)).Results[0].Rejections)

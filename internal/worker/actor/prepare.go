@@ -52,7 +52,7 @@ func (h *Host) beginBatch(ctx context.Context, state *model.RepoState, clusterVe
 	}
 	d = h.newEffectBuilder(state, committed)
 	d.store = committed.getStore(ctx)
-	d.clusterVersion, d.histories = clusterVersion, branchHistories{sharedFilters: h.copyFilters, family: state.GetFamilyID(), actor: active, committedRefs: committed.refs}
+	d.clusterVersion, d.histories = clusterVersion, branchHistories{actor: active, committedRefs: committed.refs}
 	return d, committed, nil
 }
 

@@ -26,6 +26,8 @@ type push struct {
 	rejectedCount int
 
 	landings []model.Landing
+	// isFromGit is set if the landings have no options of their own, and so follow the repository's setting.
+	isFromGit bool
 	// landedPacks hold the objects that the landings have created. In store they follow the
 	// pushed pack, unless replacesPushedPack is set. landedBytes is their size.
 	landedPacks        []*layer.Pack

@@ -101,7 +101,7 @@ func (c *comparison) findMergeBase() (string, error) {
 	if c.store.GetType(c.base) != object.TypeCommit || c.store.GetType(c.head) != object.TypeCommit {
 		return "", nil
 	}
-	bases, err := c.walker.FindMergeBases(c.base, c.head)
+	bases, err := c.walker.FindMergeBases([]odb.Location{c.base}, []odb.Location{c.head})
 	if len(bases) == 0 {
 		return "", err
 	}

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"gitfleet/test/faults/history"
@@ -23,11 +25,17 @@ func (c *checker) checkLandings() {
 }
 
 // checkLandedMessages requires listing to have each commit that was acknowledged before deadline, none
-// twice, and none whose every landing was refused.
+// twice, and none whose every landing was refused. It must have the file of each that was not reverted, and no other.
 func (c *checker) checkLandedMessages(listing *history.Operation, deadline time.Duration) {
 	counts, mayBeApplied := map[string]int{}, map[string]bool{}
 	for _, message := range listing.Messages {
 		counts[message]++
+	}
+	expectedPaths := slices.DeleteFunc(slices.Sorted(slices.Values(listing.Messages)), func(message string) bool {
+		return strings.HasPrefix(message, history.RevertPrefix) || counts[history.RevertPrefix+message] > 0
+	})
+	if !slices.Equal(slices.Compact(expectedPaths), listing.Paths) {
+		c.reportf(Landing, "%s has the files %v instead of one for each commit that was not reverted", listing.Kind, listing.Paths)
 	}
 	for _, landing := range c.operations {
 		if landing.Kind != history.Land || !landing.MayBeApplied() {

@@ -41,6 +41,7 @@ const (
 	ReadRegister Kind = "read_register"
 	SwapRegister Kind = "swap_register"
 	// Land adds the commit with Message to a shared branch, whose commits ListLanded returns as Messages.
+	// That commit adds the file with its name to Paths or, if it starts with RevertPrefix, removes the one that follows.
 	Land       Kind = "land"
 	ListLanded Kind = "list_landed"
 	// ReadLanded reads the file that an acknowledged Land with Message has added.
@@ -100,6 +101,9 @@ type Update struct {
 // an earlier value. In a read, Old and New are both the result.
 type RegisterAccess struct{ Name, Old, New string }
 
+// RevertPrefix starts the Message of a Land that reverts another.
+const RevertPrefix = "revert-"
+
 // Operation is one request and its response.
 type Operation struct {
 	Kind    Kind
@@ -127,6 +131,7 @@ type Operation struct {
 	Names    []string       `json:",omitempty"`
 	Message  string         `json:",omitempty"`
 	Messages []string       `json:",omitempty"`
+	Paths    []string       `json:",omitempty"`
 	TokenID  string         `json:",omitempty"`
 	Error    string         `json:",omitempty"`
 	// Versions has the sequence number of each repository of Names, by id, at the Start of a Rollback.

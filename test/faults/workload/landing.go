@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"gitfleet/api"
@@ -17,7 +16,8 @@ import (
 const rootCommit = "commit refs/heads/main\ncommitter Client <client@example.com> 1700000000 +0000\ndata 0\n\n"
 
 // landingTargets are outside the workload's namespace, because the checker's model of refs needs commit
-// ids that clients choose. Each landing on shared adds one commit with a unique message. follower is a
+// ids that clients choose. Each landing on shared adds one commit with a unique message, and maybe a merge.
+// follower is a
 // fork of shared that merges from it. The checker does not model their rollback, so nothing lands during a Rollback of their shards.
 type landingTargets struct{ shared, follower *repository }
 
@@ -38,7 +38,8 @@ func (s *session) createLandingTargets(local gitRepository) error {
 	return errors.Join(createErr, importErr, pushErr, forkErr)
 }
 
-// landWithGit lands a child of the root commit up to three times, whatever the answers are.
+// landWithGit lands a child of the root commit up to three times, whatever the answers are. Between those it may
+// change the setting landing, and revert the commit.
 func (s *session) landWithGit(local gitRepository) error {
 	if s.isDroppingWrites(s.landing.shared.name) {
 		return nil
@@ -48,7 +49,13 @@ func (s *session) landWithGit(local gitRepository) error {
 	if _, err := local.runGit([]byte(stream), "fast-import", "--quiet"); err != nil {
 		return err
 	}
+	var revert history.Operation
 	for range 1 + s.random.IntN(3) {
+		if s.random.IntN(4) == 0 {
+			// Both settings give the same files and messages, so the outcome does not matter. Release 06eae7c refuses it.
+			input := api.UpdateRequest{Landing: new([]string{api.LandingMerge, api.LandingMerge, api.LandingRebase}[s.random.IntN(3)])}
+			_, _ = gitclient.API{Endpoint: s.pickEndpoint(), Token: s.config.AdminToken}.Call(http.MethodPatch, "/v1/repos/"+s.landing.shared.name, input)
+		}
 		landing := history.Operation{Kind: history.Land, Start: s.getTime(), URL: s.pickEndpoint().URL, Message: message}
 		var err error
 		landing.Outcome, err = local.pushRef(s.landing.shared.getGitURL(landing.URL), "refs/land/main", "", "main")
@@ -56,8 +63,16 @@ func (s *session) landWithGit(local gitRepository) error {
 			landing.Defect = "a landing without a conflict was rejected"
 		}
 		s.recordOperation(landing, err)
-		if landing.Outcome == history.OK {
-			s.checkLandedFile(s.landing.shared, message, nil)
+		if landing.Outcome != history.OK || revert.Message != "" {
+			continue
+		}
+		s.checkLandedFile(s.landing.shared, message, nil)
+		if s.random.IntN(3) == 0 {
+			revert = history.Operation{Kind: history.Land, Message: history.RevertPrefix + message}
+			s.sendLandingRequest(revert, s.landing.shared.name+"/commits", api.CommitRequest{
+				Land: true, Message: revert.Message, Author: api.Signature{Name: authorName, Email: authorEmail},
+				Changes: []api.FileChange{{Path: message, Delete: true}},
+			})
 		}
 	}
 	return nil
@@ -133,8 +148,7 @@ func (s *session) mergeNewFork(landing history.Operation, commit api.CommitReque
 	return s.sendLandingRequest(landing, s.landing.shared.name+"/merges", input)
 }
 
-// auditLandings records the messages of the commits with one parent in both targets, which must pass fsck
-// and have one file for each of those commits.
+// auditLandings records the messages of the commits with one parent and the files of both targets, which must pass fsck.
 func (s *session) auditLandings() error {
 	var errs []error
 	for kind, target := range map[history.Kind]*repository{history.ListLanded: s.landing.shared, history.ListFollowed: s.landing.follower} {
@@ -146,10 +160,7 @@ func (s *session) auditLandings() error {
 			messages, logErr := local.runGit(nil, "log", "--min-parents=1", "--max-parents=1", "--format=%s", "main")
 			paths, treeErr := local.runGit(nil, "ls-tree", "--name-only", "main")
 			err := errors.Join(logErr, treeErr)
-			listing.Messages = strings.Fields(messages)
-			if !slices.Equal(strings.Fields(paths), slices.Sorted(slices.Values(listing.Messages))) {
-				listing.Defect = fmt.Sprintf("the tip has the files %v instead of one for each commit", strings.Fields(paths))
-			}
+			listing.Messages, listing.Paths = strings.Fields(messages), strings.Fields(paths)
 			s.recordOperation(listing, err)
 			return err
 		}))
