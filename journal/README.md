@@ -49,6 +49,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The push of `repo import`](design/import-push.md)
 - [A zlib decoder of our own](design/inflate.md)
 - [Checking the result of a rewrite](design/integrity-checks.md)
+- [Landing by merge](design/landing-by-merge.md)
 - [Landing without retries](design/landing.md)
 - [Large pushes beside small ones](design/large-push-pacing.md)
 - [Distributing the layers of a moving parent](design/layer-distribution.md)
