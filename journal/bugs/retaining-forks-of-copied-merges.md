@@ -1,5 +1,7 @@
 # A prune did not name a fork whose merge copied the objects
 
+Superseded by [the object search](../design/object-search.md).
+
 - **Found by** an independent model-run random test of forks and prunes.
 - **Symptom:** A fork merged a commit of its parent and was forked. After the parent's prune, the commit stayed readable there, and `retaining_forks` was 0.
 - **Cause:** A small merge sends a pack, like a push, and `retaining_forks` counted only pins.

@@ -1,5 +1,7 @@
 # `retaining_forks` omitted descendants with a copy
 
+Superseded by [the object search](../design/object-search.md).
+
 Independent model-run tests of forks and of backups found it: the count was 0 while a fork served the pruned secret.
 
 The count follows pins. A descendant that had flattened a layer released the deleted chain above it, and with it the only pin on the live ancestor. A restored

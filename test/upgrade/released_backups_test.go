@@ -118,11 +118,11 @@ func TestUpgrade_backupKeysOfEmptyAncestorsAndFullCheckpoints(t *testing.T) {
 		d.rewindMain(root)
 		require.Empty(t, d.pruneNow(root).RetainingForkNames)
 	}
-	// With key e, a prune of the root still asks the grandchild for copies.
+	// With key e, a prune of the root still counts the grandchild, which may have copies.
 	d.pushCommit(root, smallPushBytes)
 	root.RunGit("push", d.node.GetRemote(grandchild.Name), "main:copy")
 	d.rewindMain(root)
-	require.Equal(t, []string{grandchild.Name}, d.pruneNow(root).RetainingForkNames)
+	require.Equal(t, 1, d.pruneNow(root).RetainingForks)
 }
 
 func (d *dataSet) purgeRepository(target *repository) {

@@ -167,7 +167,7 @@ func writeCopiedMerge(d *dataSet, namespace string) {
 	d.node.Call(http.MethodPost, "/v1/repos/"+fork.Name+"/merges", api.MergeRequest{SourceRepo: parent.Name, SourceRef: "main", Strategy: api.StrategyMerge}, nil)
 	fork.RunGit("pull", "--ff-only", d.node.GetRemote(fork.Name), "main")
 	d.rewindMain(parent)
-	require.Equal(d.t, []string{fork.Name}, d.pruneNow(parent).RetainingForkNames)
+	require.Equal(d.t, 1, d.pruneNow(parent).RetainingForks)
 }
 
 // writeConditionalDeletions covers the command keys uw and sp.

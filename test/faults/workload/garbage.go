@@ -44,6 +44,7 @@ func (s *session) collectGarbage() {
 	defer s.addTemporary(later)
 	s.checkCollectedCommit(target, mistake)
 	s.checkCollectedCommit(later, mistake)
+	s.checkObjectSearch(mistake, parent, earlier)
 	s.deleteRepository(parent)
 	for _, fork := range []*repository{earlier, later} {
 		if fork != nil {
