@@ -50,10 +50,14 @@ func (action storeAction) run(s *session, arguments []string) error {
 
 // newStoreCommand is newClientCommand for an action that needs no cluster.
 func newStoreCommand(usage, summary string, action storeAction) *cobra.Command {
+	return newLocalCommand(usage, summary, action.run)
+}
+
+func newLocalCommand(usage, summary string, run func(s *session, arguments []string) error) *cobra.Command {
 	s := &session{}
 	command := &cobra.Command{Use: usage, Short: summary, Args: checkArguments, RunE: func(command *cobra.Command, arguments []string) error {
 		s.ctx, s.output, s.diagnostics = cancelOnSignal(command.Context()), command.OutOrStdout(), command.ErrOrStderr()
-		return action.run(s, arguments)
+		return run(s, arguments)
 	}}
 	command.Flags().BoolVar(&s.printsJSON, "json", false, "print the result as JSON")
 	return command
@@ -68,7 +72,7 @@ func newBackupCreateCommand() *cobra.Command {
 			return err
 		}
 		err = s.printResult(summary, func(table io.Writer) { printBackups(table, summary) })
-		return cmp.Or(err, s.reportFailures(backup.FailureList{FailedCount: int64(len(summary.Omitted)), Failures: summary.Omitted}, "are not in the backup"))
+		return cmp.Or(err, s.reportOmissions(summary))
 	}).run)
 	command.Flags().BoolVar(&options.IsFull, "full", false, "copy everything again, and share no data with earlier backups")
 	return command
@@ -77,9 +81,17 @@ func newBackupCreateCommand() *cobra.Command {
 func printBackups(table io.Writer, summaries ...*backup.Summary) {
 	fmt.Fprintln(table, "ID\tSTATUS\tDURATION\tREPOSITORIES\tSIZE\tADDED")
 	for _, b := range summaries {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\n", b.ID, b.Status, b.FinishedAt.Sub(b.StartedAt).Round(time.Second),
+		status := b.Status
+		if b.SalvagedNode != "" {
+			status += " (salvage of " + b.SalvagedNode + ")"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\n", b.ID, status, b.FinishedAt.Sub(b.StartedAt).Round(time.Second),
 			b.RepositoryCount, humanize.IBytes(uint64(b.TotalBytes)), humanize.IBytes(uint64(b.AddedBytes)))
 	}
+}
+
+func (s *session) reportOmissions(summary *backup.Summary) error {
+	return s.reportFailures(backup.FailureList{FailedCount: int64(len(summary.Omitted)), Failures: summary.Omitted}, "are not in the backup")
 }
 
 // reportFailures prints the failures, and returns an error if there are any.

@@ -28,7 +28,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newWorkerCommand())
 	root.AddCommand(newClusterCommand(), newNodeCommand(), newInitCommand(), newAdminTokenCommand(), newSecretCommand())
-	root.AddCommand(newRepoCommand(), newRefCommand(), newTokenCommand(), newCredentialCommand(), newBackupCommand())
+	root.AddCommand(newRepoCommand(), newRefCommand(), newTokenCommand(), newCredentialCommand(), newBackupCommand(), newSalvageCommand())
 	root.AddCommand(newStatusCommand(), newDrainCommand(), newRemoveCommand(), newForceRecoverCommand(), newRecreateShardCommand())
 	refuseRepeatedFlags(root)
 	return root

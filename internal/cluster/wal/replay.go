@@ -26,16 +26,20 @@ type Config struct {
 	OnCorruption func(offset uint64)
 	// NeedsAsyncSync, if not nil, reports whether the process has no thread to spare for a sync.
 	NeedsAsyncSync func() bool
+	// IsReadOnly makes Open change no file. The log then supports only Read and Close.
+	IsReadOnly bool
 }
 
 // Open replays the log in config.Directory, creating it if necessary. Replay continues after
 // corruption, so OnRecord must tolerate gaps. Every replayed record is durable on return.
 // New records go to a new segment, which keeps the remains of a torn batch unreachable.
 func Open(config Config) (*Log, error) {
-	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
-		return nil, err
+	if !config.IsReadOnly {
+		if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+			return nil, err
+		}
 	}
-	starts, paths, err := listSegments(config.Directory)
+	starts, paths, err := listSegments(config)
 	if err != nil {
 		return nil, err
 	}
@@ -51,19 +55,29 @@ func Open(config Config) (*Log, error) {
 			return nil, errors.Join(fmt.Errorf("replay %s: %w", path, err), l.Close())
 		}
 	}
+	if config.IsReadOnly {
+		return l, nil
+	}
 	if err := errors.Join(durable.SyncDirectory(l.directory), durable.SyncDirectory(filepath.Dir(l.directory))); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
 }
 
+func (c *Config) removeFile(path string) error {
+	if c.IsReadOnly {
+		return nil
+	}
+	return os.Remove(path)
+}
+
 // listSegments returns the segments in offset order and deletes spare files.
-func listSegments(directory string) (starts []uint64, paths []string, err error) {
-	entries, err := os.ReadDir(directory)
+func listSegments(config Config) (starts []uint64, paths []string, err error) {
+	entries, err := os.ReadDir(config.Directory)
 	for _, entry := range entries {
-		path := filepath.Join(directory, entry.Name())
+		path := filepath.Join(config.Directory, entry.Name())
 		if strings.HasSuffix(path, spareSuffix) {
-			err = errors.Join(err, os.Remove(path))
+			err = errors.Join(err, config.removeFile(path))
 		} else if start, parseErr := strconv.ParseUint(strings.TrimSuffix(entry.Name(), segmentSuffix), 16, 64); parseErr == nil {
 			starts, paths = append(starts, start), append(paths, path)
 		}
@@ -73,7 +87,11 @@ func listSegments(directory string) (starts []uint64, paths []string, err error)
 
 // replaySegment replays the frames of path that lie in [l.syncedOffset, limit).
 func (l *Log) replaySegment(config Config, path string, limit uint64, content *bytes.Buffer) error {
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	flags := os.O_RDWR
+	if config.IsReadOnly {
+		flags = os.O_RDONLY
+	}
+	file, err := os.OpenFile(path, flags, 0)
 	if err != nil {
 		return err
 	}
@@ -85,7 +103,7 @@ func (l *Log) replaySegment(config Config, path string, limit uint64, content *b
 	err = s.decodeHeader(content.Bytes())
 	if errors.Is(err, ErrCorrupt) || err == nil && s.start != l.syncedOffset {
 		config.OnCorruption(l.syncedOffset)
-		return errors.Join(file.Close(), os.Remove(path))
+		return errors.Join(file.Close(), config.removeFile(path))
 	}
 	l.segments = append(l.segments, s)
 	if err != nil {
@@ -99,7 +117,10 @@ func (l *Log) replaySegment(config Config, path string, limit uint64, content *b
 	if l.syncedOffset = s.end; s.end == s.start {
 		// The next segment will have the same name.
 		l.segments = l.segments[:len(l.segments)-1]
-		return errors.Join(file.Close(), os.Remove(path))
+		return errors.Join(file.Close(), config.removeFile(path))
+	}
+	if config.IsReadOnly {
+		return nil
 	}
 	// The sync of the last batch may have failed. Its pages are then clean, but only in the page cache, and
 	// another sync would succeed without writing them. Every earlier batch was durable before the next was written.

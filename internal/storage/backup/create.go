@@ -50,6 +50,7 @@ type creation struct {
 	writer   *bundleWriter
 	records  *recordCache
 	manifest manifest
+	scratch  *scratchDatabase
 	// layers has the entries of this backup, and baseLayers those of the backup that it builds on.
 	layers, baseLayers scratchTable
 	// ancestors caches the results of describeAncestor.
@@ -61,10 +62,22 @@ type creation struct {
 	unfinishedPacks             sync.Map // model.RepoID -> layerCopier.packs of a failed attempt
 	failedCalls                 sync.Map // subject of callUnlessFailing -> []error
 	readSlots                   *semaphore.Weighted
+	// copyVersion is copyRepository, or its replacement in a salvage.
+	copyVersion func(ctx context.Context, listed *model.Repository) (*model.Repository, error)
 }
 
 // Create backs up every live repository. The result has StatusPartial if the cluster could not supply some.
 func Create(ctx context.Context, cluster Cluster, store objectstore.Store, options CreateOptions) (*Summary, error) {
+	return runCreation(ctx, cluster, store, options, func(ctx context.Context, c *creation, ids, checkpoints []string) error {
+		c.copyVersion = c.copyRepository
+		return c.loadBases(ctx, slices.Max(append(ids, "")), checkpoints, c.scratch.getTable("c"))
+	})
+}
+
+// runCreation calls prepare with the ids of the store's manifests and checkpoints. That loads the bases and sets copyVersion.
+func runCreation(ctx context.Context, cluster Cluster, store objectstore.Store, options CreateOptions,
+	prepare func(ctx context.Context, c *creation, ids, checkpoints []string) error,
+) (*Summary, error) {
 	start := time.Now()
 	records, err := openRecordScanner(ctx, cluster, "")
 	if err != nil {
@@ -88,7 +101,7 @@ func Create(ctx context.Context, cluster Cluster, store objectstore.Store, optio
 	defer stopWriting()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalCheckpointTimeout, stopWriting) })()
 	c := &creation{
-		isFull: options.IsFull, cluster: cluster, store: store, log: options.Log, lock: lock, writer: newBundleWriter(writing, store),
+		isFull: options.IsFull, cluster: cluster, store: store, log: options.Log, lock: lock, scratch: scratch, writer: newBundleWriter(writing, store),
 		manifest: manifest{StartedAt: start.UnixMilli()}, layers: scratch.getTable("l"), baseLayers: scratch.getTable("b"), ancestors: scratch.getTable("a"),
 		reusableBundles: map[bundleID]int64{}, basePages: map[backupapi.Hash]block{}, readSlots: semaphore.NewWeighted(maxConcurrentReads * backupapi.MaxReadBytes),
 	}
@@ -102,7 +115,7 @@ func Create(ctx context.Context, cluster Cluster, store objectstore.Store, optio
 		return nil, err
 	}
 	c.id = newBackupID(start, slices.Concat(ids, checkpoints))
-	if err := c.loadBases(ctx, slices.Max(append(ids, "")), checkpoints, scratch.getTable("c")); err != nil {
+	if err := prepare(ctx, c, ids, checkpoints); err != nil {
 		return nil, err
 	}
 	if err := c.copyRepositories(ctx, records); err != nil {
@@ -169,7 +182,7 @@ func (c *creation) copyRepositories(ctx context.Context, records *recordScanner)
 			result := make(chan copyResult, 1)
 			group.Go(func() error {
 				defer slots.Release(1)
-				repository, err := c.copyRepository(ctx, listed)
+				repository, err := c.copyVersion(ctx, listed)
 				var sources []model.CopySource
 				if repository != nil && err == nil {
 					sources, err = c.findCopySources(ctx, repository)

@@ -123,7 +123,7 @@ func selectBackups(ctx context.Context, store objectstore.Store, summaries []*Su
 			continue
 		}
 		canReplaceOlder := options.KeptCount > 0 && intactCount+index >= options.KeptCount
-		if summary.Status != StatusComplete || !canReplaceOlder {
+		if summary.Status != StatusComplete || summary.SalvagedNode != "" || !canReplaceOlder {
 			continue
 		}
 		switch verification, err := verifier.verifyBackup(ctx, summary.ID, false); {

@@ -119,6 +119,8 @@ type manifest struct {
 	IsFull bool `msg:"F,omitempty"`
 	// RevokedTokens lists the namespace tokens and token families that were revoked at the start.
 	RevokedTokens []model.TokenID `msg:"v,omitempty"`
+	// SalvagedNode is the name of the node from whose directory Salvage has written the backup, or empty.
+	SalvagedNode string `msg:"N,omitempty"`
 }
 
 // makeLayerKey sorts the versions of a repository by their sequence numbers.

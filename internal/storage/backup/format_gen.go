@@ -354,8 +354,8 @@ func (z *layerEntry) Msgsize() (s int) {
 func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.IsFull == false {
 		zb0001Len--
@@ -364,6 +364,10 @@ func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.RevokedTokens == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.SalvagedNode == "" {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -446,6 +450,11 @@ func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "N"
+			o = append(o, 0xa1, 0x4e)
+			o = msgp.AppendString(o, z.SalvagedNode)
 		}
 	}
 	return
@@ -653,6 +662,12 @@ func (z *manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "N":
+			z.SalvagedNode, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SalvagedNode")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -687,6 +702,7 @@ func (z *manifest) Msgsize() (s int) {
 	for za0005 := range z.RevokedTokens {
 		s += z.RevokedTokens[za0005].Msgsize()
 	}
+	s += 2 + msgp.StringPrefixSize + len(z.SalvagedNode)
 	return
 }
 

@@ -58,6 +58,8 @@ type Summary struct {
 	TotalBytes int64     `json:"total_bytes"`
 	AddedBytes int64     `json:"added_bytes"`
 	Omitted    []Failure `json:"omitted,omitempty"`
+	// SalvagedNode is set if the backup has only the repositories of that node.
+	SalvagedNode string `json:"salvaged_node,omitempty"`
 	// Error is the reason for StatusDamaged.
 	Error string `json:"error,omitempty"`
 }
@@ -65,7 +67,7 @@ type Summary struct {
 func (m *manifest) getSummary(id string) *Summary {
 	summary := &Summary{
 		ID: id, Status: StatusComplete, StartedAt: time.UnixMilli(m.StartedAt).UTC(), FinishedAt: time.UnixMilli(m.FinishedAt).UTC(),
-		RepositoryCount: m.RepositoryCount, AddedBytes: m.AddedBytes, Omitted: m.Omitted,
+		RepositoryCount: m.RepositoryCount, AddedBytes: m.AddedBytes, Omitted: m.Omitted, SalvagedNode: m.SalvagedNode,
 	}
 	if len(m.Omitted) > 0 {
 		summary.Status = StatusPartial

@@ -1,0 +1,113 @@
+package salvage
+
+import (
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+
+	"gitfleet/internal/cluster/wal"
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/worker/layer"
+	"gitfleet/internal/worker/repodb"
+)
+
+// loggedEffect locates an effect. Effect ids are random and each effect names its predecessor, so the id of a version
+// selects one history, whatever else the log or the database has at the same sequence numbers.
+type loggedEffect struct {
+	parentID uint64
+	location wal.Location
+}
+
+// walkLog returns the oldest version that the logged effects lead from to snapshot, but none before seq.
+// It also returns those effects, newest first.
+func (d *Disk) walkLog(snapshot model.Snapshot, seq uint64) (base model.Snapshot, locations []wal.Location) {
+	for base = snapshot; base.Seq > seq; {
+		effect, found := d.effects[base.EffectID]
+		if !found {
+			break
+		}
+		base.Seq, base.EffectID, locations = base.Seq-1, effect.parentID, append(locations, effect.location)
+	}
+	return base, locations
+}
+
+// findVersion returns the version at seq of the history that the catalog has.
+func (d *Disk) findVersion(id model.RepoID, seq uint64) (model.Snapshot, error) {
+	if record := d.getRecord(id); record != nil {
+		if base, _ := d.walkLog(record.State.GetSnapshot(), seq); base.Seq == seq {
+			return base, nil
+		}
+	}
+	stored, err := repodb.Load(nil, d.directory, model.Snapshot{Repo: id, Seq: seq}, seq)
+	if err != nil {
+		return model.Snapshot{}, err
+	}
+	return stored.GetSnapshot(id), nil
+}
+
+func (d *Disk) loadNewestStoredLayer(id model.RepoID) (*layer.Layer, error) {
+	return repodb.Load(nil, d.directory, model.Snapshot{Repo: id, Seq: math.MaxInt64}, 0)
+}
+
+// loadLayer applies logged effects to the newest version that the database has in common with snapshot.
+func (d *Disk) loadLayer(snapshot model.Snapshot) (loaded *layer.Layer, err error) {
+	if snapshot.EffectID == 0 && snapshot.Seq > 0 { // The first release stored no id in a lineage.
+		if snapshot, err = d.findVersion(snapshot.Repo, snapshot.Seq); err != nil {
+			return nil, err
+		}
+	}
+	if stored, err := repodb.Load(nil, d.directory, snapshot, 0); err == nil {
+		if base, locations := d.walkLog(snapshot, stored.Seq); base == stored.GetSnapshot(snapshot.Repo) {
+			return d.applyEffects(stored, locations)
+		}
+	}
+	// The database is absent, damaged or of another history, so as much as possible comes from the log.
+	base, locations := d.walkLog(snapshot, 0)
+	if loaded = new(layer.Layer); base.Seq > 0 {
+		if loaded, err = repodb.Load(nil, d.directory, base, base.Seq); err != nil {
+			return nil, err
+		}
+	}
+	if loaded.EffectID != base.EffectID {
+		return nil, fmt.Errorf("version %d of repository %s has the effect id %x, expected %x", base.Seq, base.Repo, loaded.EffectID, base.EffectID)
+	}
+	return d.applyEffects(loaded, locations)
+}
+
+// applyEffects takes a result of walkLog. It applies each effect by itself, so that retired packs do not add up in memory.
+func (d *Disk) applyEffects(base *layer.Layer, locations []wal.Location) (*layer.Layer, error) {
+	for _, location := range slices.Backward(locations) {
+		command, err := d.readCommand(location)
+		if err != nil {
+			return nil, err
+		}
+		effects, err := layer.DecodeEffects([][]byte{command.GetEffect().Data})
+		if err == nil {
+			base, err = base.Apply(effects)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return base, nil
+}
+
+// readExtent returns the verified bytes [start, end) of extent. start is a multiple of 64 KiB.
+func (d *Disk) readExtent(extent model.Extent, start, end int64) ([]byte, error) {
+	if !extent.IsRows() {
+		data := make([]byte, end-start)
+		return data, filestore.ReadExtent(filepath.Join(d.directory, "blobs"), extent, data, start)
+	}
+	location, isLogged := d.rowExtents[extent.ID]
+	if !isLogged {
+		return repodb.ReadChunks(d.directory, extent, start, end)
+	}
+	command, err := d.readCommand(location)
+	if err != nil {
+		return nil, err
+	}
+	_, position := extent.GetRowKey()
+	return command.GetEffect().Rows[position].Data[start:end], nil
+}

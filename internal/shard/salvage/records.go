@@ -1,0 +1,143 @@
+package salvage
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/layer"
+	"gitfleet/internal/worker/repodb"
+)
+
+// getFallbackName returns the name of a repository whose own one is unknown or taken.
+func getFallbackName(id model.RepoID) string { return "salvaged/" + id.String() }
+
+// getRecord returns the catalog's record of id in any phase, or nil.
+func (d *Disk) getRecord(id model.RepoID) *model.Repository {
+	if c := d.catalogs[id.Shard()]; c != nil {
+		return c.GetRepository(id)
+	}
+	return nil
+}
+
+func (d *Disk) getHistory(id model.RepoID) history {
+	if found := d.histories[id]; found != nil {
+		return *found
+	}
+	return history{}
+}
+
+// selectRecords sets d.records to the repositories that are live, or not known to be deleted.
+func (d *Disk) selectRecords() {
+	isTaken := map[string]bool{}
+	addRecord := func(record model.Repository) (name string) {
+		if record.Name == "" || isTaken[record.Name] {
+			record.Name = getFallbackName(record.State.ID)
+		}
+		d.records, isTaken[record.Name] = append(d.records, &record), true
+		return record.Name
+	}
+	for _, c := range d.catalogs {
+		for record := range c.ListByName("", "") {
+			addRecord(*record)
+		}
+	}
+	hasData := map[model.RepoID]bool{}
+	for id, logged := range d.histories {
+		hasData[id] = true
+		if current := d.getRecord(id); logged.beforeDeletion != nil && (current == nil || current.Phase != model.Live) {
+			d.addWarning("%s is included as %s, although the node may have deleted it last", logged.beforeDeletion.Name, addRecord(*logged.beforeDeletion))
+		}
+	}
+	for _, id := range repodb.ListRepositories(d.directory) {
+		hasData[id] = true
+	}
+	for id := range hasData {
+		if d.getRecord(id) == nil && !d.getHistory(id).isDeleted {
+			d.addWarning("%s has data but no record, so it lacks its name, its settings and whatever it inherited", addRecord(d.inferRecord(id)))
+		}
+	}
+	slices.SortFunc(d.records, func(a, b *model.Repository) int { return strings.Compare(a.Name, b.Name) })
+	slices.Sort(d.warnings)
+}
+
+// inferRecord returns a record for the newest version of a repository that the catalog does not know.
+func (d *Disk) inferRecord(id model.RepoID) model.Repository {
+	state := model.RepoState{ID: id, DefaultBranch: "main"}
+	snapshot := d.getHistory(id).unrecorded
+	if stored, err := d.loadNewestStoredLayer(id); err == nil && stored.Seq >= snapshot.Seq {
+		snapshot = stored.GetSnapshot(id)
+	}
+	// A damaged database gets a version that cannot be read, so that the backup names it as omitted.
+	state.Seq, state.EffectID = max(snapshot.Seq, 1), snapshot.EffectID
+	loaded, err := d.loadLayer(state.GetSnapshot())
+	if err != nil {
+		loaded, _ = d.loadNewestStoredLayer(id) // ListVersions tries that version too, and reports the failure.
+	}
+	if loaded == nil {
+		return model.Repository{State: state}
+	}
+	hasMain := loaded.HasRefEntry(protocol.BranchPrefix + state.DefaultBranch)
+	for entry := range layer.IterateRefEntries(loaded) {
+		if len(entry.Ref.ID.Bytes()) == object.SHA256.Size() {
+			state.Format = object.SHA256
+		}
+		if branch, isBranch := strings.CutPrefix(entry.Ref.Name, protocol.BranchPrefix); isBranch && !hasMain {
+			state.DefaultBranch = branch
+		}
+	}
+	return model.Repository{State: state}
+}
+
+// ListVersions yields the versions of a listed repository that may be readable, newest first.
+func (d *Disk) ListVersions(listed *model.Repository) iter.Seq[*model.Repository] {
+	id := listed.State.ID
+	return func(yield func(*model.Repository) bool) {
+		yieldVersion := func(record model.Repository, snapshot model.Snapshot) bool {
+			record.Name, record.State.Seq, record.State.EffectID = listed.Name, snapshot.Seq, snapshot.EffectID
+			return yield(&record)
+		}
+		// A database can be a copy from a replica that was further on, or outlast damage to the log.
+		stored, err := d.loadNewestStoredLayer(id)
+		if err == nil && stored.Seq > listed.State.Seq && !yieldVersion(*listed, stored.GetSnapshot(id)) || !yield(listed) {
+			return
+		}
+		oldest := listed
+		for _, oldest = range slices.Backward(d.getHistory(id).beforeExtents) {
+			if !yieldVersion(*oldest, oldest.State.GetSnapshot()) {
+				return
+			}
+		}
+		// No record describes the versions before the checkpoint, at which a fork may have had another lineage.
+		for seq := oldest.State.Seq; seq > 1 && oldest.ParentID.IsZero(); seq = stored.Seq {
+			stored, err = repodb.Load(nil, d.directory, model.Snapshot{Repo: id, Seq: seq - 1}, 0)
+			if err != nil || !yieldVersion(*oldest, stored.GetSnapshot(id)) {
+				return
+			}
+		}
+	}
+}
+
+// ListSharedVersions yields the versions that forks may inherit, on this disk or another: the pinned ones, and the
+// current one of each repository that has a pin.
+func (d *Disk) ListSharedVersions() iter.Seq[model.Snapshot] {
+	return func(yield func(model.Snapshot) bool) {
+		for _, c := range d.catalogs {
+			for record := range c.ListByID(model.RepoID{}) {
+				seqs := c.ListPinnedSeqs(record.State.ID, 1, math.MaxInt)
+				if len(seqs) > 0 && record.Phase == model.Live {
+					seqs = append(seqs, record.State.Seq)
+				}
+				for _, seq := range seqs {
+					if snapshot, err := d.findVersion(record.State.ID, seq); err == nil && !yield(snapshot) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
