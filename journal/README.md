@@ -89,6 +89,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Visibility in restricted forks](design/restricted-forks.md)
 - [Revisions, and agreement with Git](design/revisions.md)
 - [A direct test for each safety rule](design/safety-rules.md)
+- [Salvage: an ordinary backup from a stopped node](design/salvage.md)
 - [What a sandbox's token can do](design/sandbox-access.md)
 - [One scheduler](design/scheduler.md)
 - [Rotating the secret](design/secret-rotation.md)
