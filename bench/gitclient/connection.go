@@ -24,6 +24,7 @@ type connection struct {
 
 	status      int
 	contentType []byte
+	location    string
 	// hasChallenge is set if the response offers Basic authentication.
 	hasChallenge bool
 	mustClose    bool
@@ -112,6 +113,8 @@ func (c *connection) readFields() error {
 			}
 		case equalsFold(name, "Content-Type"):
 			c.contentType = append(c.contentType[:0], value...)
+		case equalsFold(name, "Location"):
+			c.location = string(value)
 		case equalsFold(name, "Transfer-Encoding"):
 			c.chunks = httputil.NewChunkedReader(c.input)
 		case equalsFold(name, "Connection"):

@@ -63,6 +63,8 @@ func selectEvictionResponse(request *http.Request, isDirect bool) []byte {
 	}
 	if operation, name, isGit := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery); isGit {
 		gitRequest := parseGitHead(request, operation, name)
+		gitRequest.AcceptsPushResult = gitRequest.AcceptsPushResult && !isDirect // Git resends only on a new connection.
+		gitRequest.ClassifyPush()
 		if err := gitRequest.ConvertRefusal(limiter.ErrOverloaded); status.GetCode(err) == status.OutcomeUnknown {
 			return encodeLastResponse(newGitError(status.OutcomeUnknown, err.Error()))
 		}

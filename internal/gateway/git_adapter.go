@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 
@@ -27,6 +29,13 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		response: gitResponse{ResponseWriter: writer, slot: limiter.FindSlot(writer)},
 	}
 	call.request = parseGitHead(request, operation, name)
+	if operation == smarthttp.Push || operation == smarthttp.AdvertisePush {
+		call.request.Connection = httpserver.GetConnectionState[smarthttp.Connection](writer)
+	}
+	if operation == smarthttp.AdvertisePush {
+		call.request.PathPrefix = s.getPublicPathPrefix(request)
+	}
+	call.request.ClassifyPush()
 	call.request.IsAdmitted, call.request.Body = httpserver.WasAdmitted(writer), openBody(&call.timeline, writer, request)
 	s.serveGit(&call.timeline, &call.request, &call.response)
 }
@@ -34,23 +43,37 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 // parseGitHead returns the fields that the request line and the header determine.
 func parseGitHead(request *http.Request, operation smarthttp.Operation, name string) smarthttp.Request {
 	parsed := smarthttp.Request{
-		Operation:        operation,
-		Name:             name,
-		Method:           request.Method,
-		Path:             request.URL.Path,
-		RemoteAddress:    request.RemoteAddr,
-		Authorization:    getField(request.Header, "Authorization"),
-		GitProtocol:      getField(request.Header, "Git-Protocol"),
-		UserAgent:        getField(request.Header, "User-Agent"),
-		ContentEncoding:  getField(request.Header, "Content-Encoding"),
-		RequestID:        getField(request.Header, api.RequestIDHeader),
-		ExpectedID:       getField(request.Header, api.RepositoryIDHeader),
-		ClosesConnection: request.Close,
-		IsForwarded:      (operation == smarthttp.Push || operation == smarthttp.AdvertisePush) && isForwarded(request.Header),
-		ContentLength:    request.ContentLength,
+		Operation:       operation,
+		Name:            name,
+		Method:          request.Method,
+		Path:            request.URL.Path,
+		RemoteAddress:   request.RemoteAddr,
+		Authorization:   getField(request.Header, "Authorization"),
+		GitProtocol:     getField(request.Header, "Git-Protocol"),
+		UserAgent:       getField(request.Header, "User-Agent"),
+		ContentEncoding: getField(request.Header, "Content-Encoding"),
+		RequestID:       getField(request.Header, api.RequestIDHeader),
+		ExpectedID:      getField(request.Header, api.RepositoryIDHeader),
+		ContentLength:   request.ContentLength,
 	}
-	parsed.DetectProxy()
+	if operation == smarthttp.Push || operation == smarthttp.AdvertisePush {
+		parsed.IsForwarded, parsed.Stamp = isForwarded(request.Header), smarthttp.FindStamp(parsed.Path)
+		parsed.AcceptsPushResult = strings.Contains(getField(request.Header, "Accept"), smarthttp.PushResultType)
+	}
 	return parsed
+}
+
+// getPublicPathPrefix returns the path of the URL by which the client reached the cluster.
+func (s *Server) getPublicPathPrefix(request *http.Request) string {
+	if s.config.PublicURL == "" {
+		return getPathPrefix(request)
+	}
+	// A client that has another host name bypasses the proxy of the public URL.
+	public, err := url.Parse(s.config.PublicURL)
+	if err != nil || public.Host != request.Host && !isForwarded(request.Header) {
+		return ""
+	}
+	return cmp.Or(getPathPrefix(request), public.EscapedPath())
 }
 
 // getField is header.Get for a name that is already canonical.

@@ -40,13 +40,13 @@ func TestAdvertisementSelectsProtocolVersion(t *testing.T) {
 	}
 }
 
-func TestPushUsesNewConnectionAndAnonymousProbe(t *testing.T) {
+func TestPushKeepsItsConnectionAndSendsAnonymousProbe(t *testing.T) {
 	node := startFixture(t).Nodes[0]
 	node.CreateRepository("team/app")
 	advertisement, err := http.Get(node.GetRemote("team/app") + "/info/refs?service=git-receive-pack")
 	require.NoError(t, err)
 	defer advertisement.Body.Close()
-	require.True(t, advertisement.Close, "libcurl may repeat a POST on a reused connection")
+	require.False(t, advertisement.Close)
 	for _, service := range []string{"git-receive-pack", "git-upload-pack"} {
 		require.Equal(t, 200, node.WithToken("").Send("POST", "/team/app.git/"+service, "0000").StatusCode)
 		require.Equal(t, 401, node.WithToken("").Send("POST", "/team/app.git/"+service, "0001").StatusCode)

@@ -47,8 +47,6 @@ type dataSet struct {
 	laterRestores []func()
 	// fillerIDs lists the repositories that waitWithCheckpoints has created and deleted.
 	fillerIDs []string
-	// hasRecordedRewinds is set if the scenarios were written at cluster version 3 or later.
-	hasRecordedRewinds bool
 	// hasLostPack is set after writeForcedRecovery.
 	hasLostPack bool
 	// version is the cluster version. startRelease and waitForVersion set it.

@@ -61,7 +61,6 @@ func writeDataSet(t *testing.T, release string) *dataSet {
 		writeScenario(d, "stored")
 	}
 	if d.version >= model.ClusterVersion3 {
-		d.hasRecordedRewinds = true
 		for _, writeScenario := range []func(*dataSet, string){writeLabels, writeForkUpdate, writeAppendedPages, writeImmediateCollection, writeClonedTip, writeRestoredBackup} {
 			writeScenario(d, "version3")
 		}

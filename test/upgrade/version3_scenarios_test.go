@@ -15,9 +15,6 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// markerCapability is in the advertisement for a push that may keep its connection.
-const markerCapability = "agent=gitfleet"
-
 // chainPushBytes is the size of each push of writeFlattenedChain.
 const chainPushBytes = 20_000
 
@@ -84,11 +81,7 @@ func writeFlattenedChain(d *dataSet, namespace string) *repository {
 func writeFirstRewind(d *dataSet, _ string) {
 	target := d.repositories["stored/small"]
 	d.pushCommit(target, smallPushBytes)
-	require.Equal(d.t, !d.hasRecordedRewinds, strings.Contains(target.tracePushAdvertisement(d.node), markerCapability))
 	d.rewindMain(target)
-	d.checks = append(d.checks, func(node *testcluster.Node) {
-		require.NotContains(d.t, target.tracePushAdvertisement(node), markerCapability)
-	})
 }
 
 // writeImmediateCollection prunes a commit that a fork and its fork retain. The log must lose its bytes without further writes.

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"gitfleet/internal/cluster/transport"
@@ -19,9 +18,6 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, pushClie
 	call := shardapi.AdvertiseCall{Target: target, ProtocolVersion: protocolVersion}
 	if pushClient != nil {
 		call.ForPush, call.Client = true, *pushClient
-		if pushClient.IsForwarded { // A proxy's copy of a push could consume a second advertisement.
-			call.NeedsRunData, call.AdvertisementID = true, rand.Uint64()|1
-		}
 	}
 	response, err := advertiseWithRuns(call, func(call shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
 		return r.callAdvertise(ctx, call)
@@ -39,9 +35,6 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, pushClie
 func (r *Router) callAdvertise(ctx context.Context, call shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
 	if call.ProtocolVersion != 0 {
 		return Call(ctx, r, shardapi.Advertise, &call) // The owner confirms its term only to refuse.
-	}
-	if call.Client.IsForwarded {
-		return Call(ctx, r, shardapi.Advertise, &call) // A late term report would repeat the call.
 	}
 	return readWithTermReport(ctx, r, &call.Target, func(termReport model.TermReport) (*shardapi.AdvertiseResponse, error) {
 		call.TermReport = termReport

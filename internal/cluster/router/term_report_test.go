@@ -66,28 +66,3 @@ func TestAdvertise_usesResponseOnlyIfTermReportIsAsExpected(t *testing.T) {
 		})
 	}
 }
-
-// The term report is not the expected one, and the gateway has not cached the ref run. Each would repeat another read.
-func TestAdvertise_callsTheOwnerOnceForAForwardedPush(t *testing.T) {
-	const leaderNode, followerNode, gatewayNode = 1, 2, 3
-	cluster := &transporttest.Cluster{Replicas: []model.NodeID{leaderNode, followerNode}}
-	leader, follower := cluster.StartNetwork(t, leaderNode), cluster.StartNetwork(t, followerNode)
-	router := New(cluster.StartNetwork(t, gatewayNode), cluster)
-	var callCount atomic.Int32
-	shardapi.Advertise.Handle(leader.Mux(), func(_ context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
-		callCount.Add(1)
-		run := model.RefRun{}
-		if call.NeedsRunData {
-			run.Data = "refs"
-		}
-		return &shardapi.AdvertiseResponse{Advertisement: shardapi.Advertisement{Refs: model.RefList{Omitted: true, Runs: []model.RefRun{run}}}}, nil
-	})
-	shardapi.GetTermReport.Handle(follower.Mux(), func(context.Context, *shardapi.TermReportCall) (*model.TermReport, error) {
-		return &model.TermReport{Node: followerNode, Term: 6}, nil
-	})
-	router.getRoute(model.FindShard("a/b", 1)).termReport.Store(&model.TermReport{Node: followerNode, Term: 5})
-	advertisement, err := router.Advertise(t.Context(), shardapi.Target{Name: "a/b"}, &shardapi.PushClient{IsForwarded: true}, 0)
-	require.NoError(t, err)
-	require.Equal(t, "refs", advertisement.Refs.Runs[0].Data)
-	require.EqualValues(t, 1, callCount.Load())
-}

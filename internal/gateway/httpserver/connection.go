@@ -74,6 +74,8 @@ type connection struct {
 	isEvicted     atomic.Bool
 	// isDirect is the result of Config.IsDirect for the last request that reached the handler.
 	isDirect bool
+	// handlerState is the result of GetConnectionState.
+	handlerState any
 	// graceDeadline is the end of Config.EvictionGrace for the current wait, or nil if that has none.
 	graceDeadline atomic.Pointer[time.Time]
 	// firstGrace is the part of Config.EvictionGrace that remained for the first wait when the connection was accepted.
@@ -83,6 +85,19 @@ type connection struct {
 	// cancelRequest is nil between requests.
 	cancelRequest context.CancelFunc
 	isClosed      bool
+}
+
+// GetConnectionState returns a value that the requests on the connection of writer share, or nil on another server.
+// All calls must have the same T.
+func GetConnectionState[T any](writer http.ResponseWriter) *T {
+	r, ok := writer.(*response)
+	if !ok {
+		return nil
+	}
+	if r.state.conn.handlerState == nil {
+		r.state.conn.handlerState = new(T)
+	}
+	return r.state.conn.handlerState.(*T)
 }
 
 func newConnection(server *Server, accepted net.Conn, hasInput bool) *connection {

@@ -62,8 +62,7 @@ func (r *response) reset(conn *connection, request *http.Request, cancelRequest 
 func (r *response) Header() http.Header { return r.header }
 
 // WriteHeader encodes the head, except for the fields that depend on the body. A nil "Date"
-// omits that field, and a field with an invalid value is dropped. As in http.Server,
-// "Transfer-Encoding: identity" selects a body that ends with the connection.
+// omits that field, and a field with an invalid value is dropped.
 func (r *response) WriteHeader(statusCode int) {
 	if r.state.statusCode != 0 {
 		return
@@ -116,8 +115,6 @@ func (r *response) addField(name, value string) {
 		}
 	case name == "Connection":
 		s.isLast = s.isLast || value == "close"
-	case name == "Transfer-Encoding" && value == "identity":
-		s.isLast, s.isCloseDelimited = true, true
 	case httpguts.ValidHeaderFieldValue(value):
 		s.hasContentType = s.hasContentType || name == "Content-Type"
 		r.output = append(append(append(append(r.output, "\r\n"...), name...), ": "...), value...)
@@ -141,7 +138,6 @@ func (r *response) endHead() {
 		r.addField("Content-Type", http.DetectContentType(r.body))
 	}
 	switch {
-	case s.isCloseDelimited:
 	case s.allowsBody() && s.contentLength >= 0:
 		r.output = strconv.AppendInt(append(r.output, "\r\nContent-Length: "...), s.contentLength, 10)
 	case s.sendsBody() && s.request.ProtoMinor > 0:

@@ -1,6 +1,7 @@
 package smarthttp
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"strings"
@@ -31,18 +32,21 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 	return e.sendBuffer(ctx, header, buffer)
 }
 
-// advertisePush ends the connection, because git never resends a POST that starts one. haproxy passes the
-// end of a connection on to the client only if it also delimits the body, which libgit2 cannot read.
+// advertisePush redirects a client that could repeat a push to a URL with a stamp.
 func (e *exchange) advertisePush(ctx context.Context) error {
-	isGit := usesLibcurl(e.request.UserAgent)
-	advertisement, err := e.getAdvertisement(ctx, &shardapi.PushClient{IsForwarded: e.request.IsForwarded, EchoesTag: isGit}, 0)
+	isBesideOldRelease := e.isBesideRelease06eae7c()
+	client := &shardapi.PushClient{IsForwarded: e.request.IsForwarded, IsStamped: !e.request.Stamp.IsZero(), EchoesTag: isBesideOldRelease}
+	advertisement, err := e.getAdvertisement(ctx, client, 0)
 	if err != nil {
 		return err
 	}
-	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: true, IsCloseDelimited: isGit}
-	options := protocol.ReceivePackOptions{
-		HasMarker: isGit && advertisement.AllowsMarker, Tag: advertisement.Tag, NumbersHaves: strings.HasPrefix(e.request.UserAgent, "git/dulwich/"),
+	if advertisement.NeedsStamp {
+		e.redirectToStamp(advertisement.Stamp)
+		return nil
 	}
+	e.request.Connection.setAdvertisement(e.request, cmp.Or(e.request.Stamp, advertisement.Stamp))
+	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: isBesideOldRelease}
+	options := protocol.ReceivePackOptions{NamesAgent: isBesideOldRelease, NumbersHaves: strings.HasPrefix(e.request.UserAgent, "git/dulwich/")}
 	if advertisement.Refs.Omitted {
 		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
 			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), advertisement.Refs.Haves, options)

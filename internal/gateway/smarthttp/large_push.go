@@ -195,7 +195,7 @@ func (e *exchange) awaitPush(ctx context.Context, push *pendingPush, hasSideBand
 		return e.sendReport(ctx, push.commands, push.result, push.err)
 	case <-keepalives:
 	}
-	e.response.Begin(Header{ContentType: pushResultType, ContentLength: -1})
+	e.response.Begin(Header{ContentType: PushResultType, ContentLength: -1})
 	for {
 		// A failed write recurs in the report. The spool must outlive the push, so keep waiting.
 		_, _ = io.WriteString(e.response, pktline.KeepalivePacket)
@@ -228,7 +228,7 @@ func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
 func (e *exchange) sendFatalError(message string) error {
 	e.request.Rejection = message
 	if !e.response.HasBegun() {
-		e.response.Begin(Header{ContentType: pushResultType, ContentLength: -1})
+		e.response.Begin(Header{ContentType: PushResultType, ContentLength: -1})
 	}
 	_, err := e.response.Write(pktline.AppendFlush(pktline.AppendBand(nil, pktline.ErrorBand, []byte(message+"\n"))))
 	return err

@@ -21,8 +21,14 @@ type Request struct {
 	ExpectedID string
 	// IsForwarded is set for a push or push advertisement that came through an HTTP proxy.
 	IsForwarded bool
-	// ClosesConnection is set if the request announces that no other follows it.
-	ClosesConnection bool
+	// AcceptsPushResult is set if the Accept header is that of a Git client's push.
+	AcceptsPushResult bool
+	// Stamp is that of Path, if it has one.
+	Stamp model.PushStamp
+	// PathPrefix is what a proxy has removed from the start of Path. It is set for a push advertisement.
+	PathPrefix string
+	// Connection is that of a push or push advertisement. It is nil if the server keeps no state for it.
+	Connection *Connection
 	// IsAdmitted is set if the request has passed admission.Controller.CheckCapacity.
 	IsAdmitted bool
 	// ContentLength is negative for a chunked body.
@@ -34,8 +40,9 @@ type Request struct {
 	// Rejection is set by Service.Serve to the reason of a failure that it has reported with status 200.
 	Rejection string
 
-	// mayBeResent is set by DetectProxy.
-	mayBeResent bool
+	// mayBeResent and connectionStamp are set by ClassifyPush.
+	mayBeResent     bool
+	connectionStamp model.PushStamp
 }
 
 // Field is a header field. Its value is sent without validation.
@@ -49,9 +56,7 @@ type Header struct {
 	// ContentLength is negative for a chunked body.
 	ContentLength   int64
 	CloseConnection bool
-	// IsCloseDelimited omits ContentLength, so that the end of the connection ends the body.
-	IsCloseDelimited bool
-	Fields           []Field
+	Fields          []Field
 }
 
 // GetStatusCode returns the HTTP status.
@@ -62,9 +67,6 @@ func (h *Header) AppendFields(fields []Field) []Field {
 	fields = append(fields, Field{"Content-Type", h.ContentType}, Field{"Cache-Control", "no-cache"})
 	if h.CloseConnection {
 		fields = append(fields, Field{"Connection", "close"})
-	}
-	if h.IsCloseDelimited {
-		fields = append(fields, Field{"Transfer-Encoding", "identity"})
 	}
 	if h.ContentLength < 0 {
 		fields = append(fields, Field{"X-Accel-Buffering", "no"}) // Otherwise nginx buffers keepalives.

@@ -13,7 +13,8 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-const pushResultType = "application/x-git-receive-pack-result"
+// PushResultType is the media type of the response to a push.
+const PushResultType = "application/x-git-receive-pack-result"
 
 // isProbe reports whether request is the flush packet that Git posts before a chunked push or fetch.
 // Some versions send it without credentials, and it reads and changes nothing.
@@ -29,7 +30,7 @@ func serveProbe(request *Request, response ResponseWriter) error {
 	if err != nil || string(body) != pktline.FlushPacket {
 		return ErrNoCredentials
 	}
-	header := Header{ContentType: pushResultType}
+	header := Header{ContentType: PushResultType}
 	if request.Operation == Fetch {
 		header.ContentType = fetchResultType
 	}
@@ -61,7 +62,7 @@ func (e *exchange) servePush(ctx context.Context) error {
 		return err
 	}
 	if len(commands.Updates) == 0 {
-		e.response.Begin(Header{ContentType: pushResultType})
+		e.response.Begin(Header{ContentType: PushResultType})
 		return nil
 	}
 	if err := e.checkPushOptions(commands); err != nil {
@@ -83,14 +84,14 @@ func parsePush(body []byte) (commands *protocol.PushRequest, rest []byte, err er
 }
 
 func (e *exchange) newPushRequest(commands *protocol.PushRequest) *shardapi.PushRequest {
-	// The actor recognizes the copy of a landing by its commits, and answers it with success.
-	isOnlyLanding := len(commands.Updates) == 1 && protocol.IsLanding(commands.Updates[0])
 	request := &shardapi.PushRequest{
 		Target: e.target, Updates: commands.Updates, Atomic: commands.Atomic, FromShallow: commands.FromShallow,
-		AdmittedObjects: commands.AdmittedObjects, FollowsAdvertisement: !isOnlyLanding, IsForwarded: e.request.IsForwarded,
+		AdmittedObjects: commands.AdmittedObjects, FollowsAdvertisement: true,
+		Stamp: e.request.Stamp, ConnectionStamp: e.request.connectionStamp, MayBeResent: e.request.mayBeResent,
+		IsBare: !e.request.mayBeResent && e.request.connectionStamp.IsZero(),
 	}
-	if usesLibcurl(e.request.UserAgent) { // isomorphic-git sends the marker unasked.
-		request.HasMarker, request.Tag = commands.HasMarker, commands.GetTag()
+	if e.isBesideRelease06eae7c() {
+		request.Tag = model.UnmatchedTag
 	}
 	return request
 }
@@ -118,7 +119,7 @@ func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushReques
 	buffer := getBuffer()
 	buffer.data = protocol.AppendPushReport(buffer.data, commands, result)
 	// The report ends the command, and closing first saves packets.
-	return e.sendBuffer(ctx, Header{ContentType: pushResultType, CloseConnection: true}, buffer)
+	return e.sendBuffer(ctx, Header{ContentType: PushResultType, CloseConnection: true}, buffer)
 }
 
 // getReport returns the result to report for a push that ended with result or err.

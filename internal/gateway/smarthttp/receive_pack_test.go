@@ -34,26 +34,3 @@ func TestService_Serve_possibleCopyIsNeitherAcceptedNorRejected(t *testing.T) {
 	require.Equal(t, status.OutcomeUnknown, status.GetCode(err))
 	require.False(t, response.HasBegun())
 }
-
-type recordingBackend struct {
-	shardapi.Backend
-	followsAdvertisement bool
-}
-
-func (b *recordingBackend) Push(_ context.Context, request *shardapi.PushRequest) (*model.PushResult, error) {
-	b.followsAdvertisement = request.FollowsAdvertisement
-	return new(model.PushResult), nil
-}
-
-func TestService_Serve_exemptsOnlyASingleLandingFromTheCheckForCopies(t *testing.T) {
-	for names, expected := range map[string]bool{"refs/land/a": false, "refs/heads/b": true, "refs/land/a refs/heads/b": true, "refs/heads/b refs/land/a": true} {
-		var body []byte
-		for name := range strings.FieldsSeq(names) {
-			body = pktline.AppendLine(body, strings.Repeat("0", 40), " ", strings.Repeat("1", 40), " ", name)
-		}
-		backend := &recordingBackend{followsAdvertisement: !expected}
-		_, err := serveBody(t, backend, Request{Operation: Push}, append(pktline.AppendFlush(body), "PACK"...))
-		require.NoError(t, err)
-		require.Equal(t, expected, backend.followsAdvertisement, names)
-	}
-}

@@ -1,64 +1,124 @@
 package smarthttp
 
 import (
+	"cmp"
 	"fmt"
-	"regexp"
+	"net/http"
 	"slices"
 	"strings"
 
+	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
 
-// When a reused connection closes before any byte of the response, git silently sends the POST of a push
-// again on a new one. A node never lets a push reuse a connection, but an HTTP proxy may, or may resend by itself.
-// The owner does not apply both. This file keeps the failure of one transmission from being reported
-// as that of the push. See journal/design/resent-pushes.md.
+// When a reused connection closes before any byte of the response, git and JGit silently send the POST of a push
+// again on a new one. An HTTP proxy may resend it on any. The owner does not apply both: see package pushdedup.
+// This file carries the stamp of a push, and keeps the failure of one transmission from being reported as that of the push.
+
+// stampPrefix starts the path segment of a stamp. No repository name has it.
+const stampPrefix = "/~"
 
 var errPossibleCopy = status.Errorf(status.OutcomeUnknown, protocol.PossibleCopyReason)
 
-// notAppliedClause matches the part of a refusal's text that holds for one copy, but not for the push.
-var notAppliedClause = regexp.MustCompile(`; nothing was applied(, retry the \w+)?`)
-
-// usesLibcurl reports whether userAgent is that of git itself, which is "git/" and a version of at least three parts.
-// libgit2 sends "git/2.0 (...)".
-func usesLibcurl(userAgent string) bool {
-	rest, isGit := strings.CutPrefix(userAgent, "git/")
-	rest, hasMajor := strings.CutPrefix(strings.TrimLeft(rest, "0123456789"), ".")
-	return isGit && hasMajor && strings.HasPrefix(strings.TrimLeft(rest, "0123456789"), ".")
+// Connection remembers the last push advertisement of one client connection.
+type Connection struct {
+	name, authorization string
+	stamp               model.PushStamp
 }
 
-// DetectProxy must precede Service.Serve. It decides whether r may be the copy of a push.
-func (r *Request) DetectProxy() {
-	r.IsForwarded = r.IsForwarded || usesLibcurl(r.UserAgent) && r.ClosesConnection // Git itself never asks for that.
-	// Java's HTTP client resends a POST on a new connection too, so JGit counts as a proxy.
-	r.IsForwarded = r.IsForwarded || strings.HasPrefix(r.UserAgent, "JGit/")
-	r.mayBeResent = r.IsForwarded && r.Operation == Push && r.Authorization != ""
+func (c *Connection) setAdvertisement(request *Request, stamp model.PushStamp) {
+	if c != nil {
+		*c = Connection{request.Name, request.Authorization, stamp}
+	}
 }
 
-// isRefusal reports whether code guarantees that a request was not applied, for a cause that can change.
+// takeStamp returns the stamp of the advertisement that push follows on c, or none.
+func (c *Connection) takeStamp(push *Request) (stamp model.PushStamp) {
+	if c == nil || c.name != push.Name || c.authorization != push.Authorization {
+		return stamp
+	}
+	stamp = c.stamp
+	if push.ContentLength != int64(len(pktline.FlushPacket)) { // A probe precedes a chunked push.
+		*c = Connection{}
+	}
+	return stamp
+}
+
+// cutStamp removes a stamp from the end of repositoryPath. A malformed one remains, and makes the name invalid.
+func cutStamp(repositoryPath string) (rest string, stamp model.PushStamp) {
+	if rest, text, found := strings.Cut(repositoryPath, stampPrefix); found {
+		if stamp, isValid := model.ParsePushStamp(text); isValid {
+			return rest, stamp
+		}
+	}
+	return repositoryPath, model.PushStamp{}
+}
+
+// FindStamp returns the stamp in the path of a push or of its advertisement.
+func FindStamp(path string) model.PushStamp {
+	_, stamp := cutStamp(strings.TrimSuffix(strings.TrimSuffix(path, "/info/refs"), "/"+protocol.ReceivePackService))
+	return stamp
+}
+
+// redirectToStamp names no host, so that the client keeps its credentials and its connection.
+func (e *exchange) redirectToStamp(stamp model.PushStamp) {
+	location := e.request.PathPrefix + "/" + e.request.Name + ".git" + stampPrefix + stamp.String() + "/info/refs?service=" + protocol.ReceivePackService
+	e.response.Begin(Header{StatusCode: http.StatusFound, ContentType: "text/plain", Fields: []Field{{"Location", location}}})
+}
+
+// isBesideRelease06eae7c reports whether nodes of that release may serve a part of a push. They apply no repetition by a push
+// that echoes the capability `agent` or has model.UnmatchedTag, and they expect its advertisement to end the connection.
+func (s *Service) isBesideRelease06eae7c() bool {
+	return s.Directory.GetClusterVersion() < model.ClusterVersion5
+}
+
+// ClassifyPush must precede Service.Serve. It decides whether r may be a later transmission of a push.
+func (r *Request) ClassifyPush() {
+	if r.Operation != Push || r.Authorization == "" {
+		return
+	}
+	if !r.IsForwarded {
+		r.connectionStamp = r.Connection.takeStamp(r)
+	}
+	r.mayBeResent = r.IsForwarded || r.AcceptsPushResult && r.connectionStamp.IsZero()
+}
+
+// refusalCauses describes the codes which guarantee that a request was not applied, for a cause that can change.
+var refusalCauses = map[status.Code]string{
+	status.Overloaded:      "the server is overloaded",
+	status.Unavailable:     "the repository is unavailable",
+	status.NotFound:        "",
+	status.Forbidden:       "",
+	status.Unauthenticated: "",
+}
+
 func isRefusal(code status.Code) bool {
-	return slices.Contains([]status.Code{status.Overloaded, status.Unavailable, status.NotFound, status.Forbidden, status.Unauthenticated}, code)
+	_, found := refusalCauses[code]
+	return found
 }
 
 // ConvertRefusal returns err, or an unknown outcome if err refuses what may be the copy of a push.
+// It omits the message of a retryable error, which can state that nothing was applied.
 func (r *Request) ConvertRefusal(err error) error {
-	if r.mayBeResent && isRefusal(status.GetCode(err)) {
-		cause := notAppliedClause.ReplaceAllString(err.Error(), "")
-		return status.Errorf(status.OutcomeUnknown, "git or a proxy may have resent this push, so %s; this copy was refused: %s", protocol.PossibleCopyReason, cause)
+	cause, isRefused := refusalCauses[status.GetCode(err)]
+	if !r.mayBeResent || !isRefused {
+		return err
 	}
-	return err
+	return status.Errorf(status.OutcomeUnknown,
+		"git or a proxy may have resent this push, so %s; this copy was refused: %s", protocol.PossibleCopyReason, cmp.Or(cause, err.Error()))
 }
 
 // checkReport fails with errPossibleCopy if result may not be the outcome of the push.
 func (r *Request) checkReport(result *model.PushResult) error {
-	if slices.Contains(result.Rejections, protocol.PossibleCopyReason) {
-		return fmt.Errorf("this exact ref update was made recently, so %w; fetch, and push again if needed", errPossibleCopy)
-	}
+	isCopy := slices.Contains(result.Rejections, protocol.PossibleCopyReason)
 	// A spooled pack can fail before the owner searches for its original, which may have used up the quota.
-	if result.UnpackError != "" && r.mayBeResent && r.ContentLength > model.MaxSmallPushBytes {
+	if result.UnpackError != "" && (isCopy || r.mayBeResent && r.ContentLength > model.MaxSmallPushBytes) {
 		return fmt.Errorf("git or a proxy may have resent this push, so %w; this copy failed: %s", errPossibleCopy, result.UnpackError)
+	}
+	if isCopy {
+		return fmt.Errorf("this push may have arrived twice, so %w; fetch, and push again if needed", errPossibleCopy)
 	}
 	return nil
 }

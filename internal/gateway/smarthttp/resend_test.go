@@ -1,29 +1,33 @@
 package smarthttp
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
-func TestRequest_DetectProxy_hidesOnlyTheFailureOfAPossibleCopy(t *testing.T) {
+func TestRequest_ClassifyPush_hidesOnlyTheFailureOfAPossibleCopy(t *testing.T) {
+	newConnection := func(name, authorization string) *Connection {
+		return &Connection{name, authorization, model.PushStamp{Repo: model.NewRepoID(1)}}
+	}
 	for name, test := range map[string]struct {
 		push            Request
 		isRefusalHidden bool
 	}{
-		"direct":             {push: Request{UserAgent: "git/2.39.5"}},
-		"libgit2":            {push: Request{UserAgent: "git/2.0 (libgit2 1.9.0)", ClosesConnection: true}},
-		"forwarded":          {push: Request{IsForwarded: true}, isRefusalHidden: true},
-		"JGit":               {push: Request{UserAgent: "JGit/4.11.9"}, isRefusalHidden: true},
-		"unconfigured nginx": {push: Request{UserAgent: "git/2.39.5", ClosesConnection: true}, isRefusalHidden: true},
+		"after its advertisement": {push: Request{AcceptsPushResult: true, Connection: newConnection("a/b", "token")}},
+		"no Git client":           {push: Request{Connection: new(Connection)}},
+		"new connection":          {push: Request{AcceptsPushResult: true, Connection: new(Connection)}, isRefusalHidden: true},
+		"after another name":      {push: Request{AcceptsPushResult: true, Connection: newConnection("a/c", "token")}, isRefusalHidden: true},
+		"after another token":     {push: Request{AcceptsPushResult: true, Connection: newConnection("a/b", "other")}, isRefusalHidden: true},
+		"forwarded":               {push: Request{IsForwarded: true, Connection: newConnection("a/b", "token")}, isRefusalHidden: true},
 	} {
 		push := test.push
-		push.Operation, push.Authorization = Push, "token"
-		push.DetectProxy()
+		push.Operation, push.Name, push.Authorization = Push, "a/b", "token"
+		push.ClassifyPush()
 		for _, code := range []status.Code{status.Overloaded, status.Unavailable, status.NotFound, status.Forbidden, status.Unauthenticated} {
 			require.Equal(t, test.isRefusalHidden, status.GetCode(push.ConvertRefusal(status.Errorf(code, "reason"))) == status.OutcomeUnknown, "%s, %s", name, code)
 		}
@@ -37,11 +41,27 @@ func TestRequest_DetectProxy_hidesOnlyTheFailureOfAPossibleCopy(t *testing.T) {
 	}
 }
 
-func TestRequest_checkReport_keepsTheRejectionOfTheFirstTransmissionOfJGit(t *testing.T) {
-	push := Request{Operation: Push, UserAgent: "JGit/4.11.9", Authorization: "Basic Z2l0OnRva2Vu", ContentLength: model.MaxSmallPushBytes + 1}
-	push.DetectProxy()
-	require.True(t, push.IsForwarded, "JGit resends an additional Authorization header with the scheme Basic too")
-	knownbug.ExpectFailure(t, "JGit gets an unknown outcome for an exceeded quota", func(t require.TestingT) {
-		require.NoError(t, push.checkReport(&model.PushResult{UnpackError: "quota exceeded"}))
-	})
+func TestRequest_ClassifyPush_givesAnAdvertisementToOnePushAndItsProbe(t *testing.T) {
+	connection := &Connection{"a/b", "token", model.PushStamp{Repo: model.NewRepoID(1)}}
+	for index, contentLength := range []int64{4, -1, 100} {
+		push := Request{Operation: Push, Name: "a/b", Authorization: "token", AcceptsPushResult: true, Connection: connection, ContentLength: contentLength}
+		push.ClassifyPush()
+		require.Equal(t, index == 2, push.mayBeResent)
+	}
+}
+
+func TestMatchRoute_removesOnlyAValidStamp(t *testing.T) {
+	stamp := model.PushStamp{Repo: model.NewRepoID(1), Seq: 12, Nonce: 0xab}
+	text := stamp.String()
+	for segment, isValid := range map[string]bool{
+		text: true, "": false, text + "/x": false, text + "-1": false, text[2:]: false, "00" + text: false, model.PushStamp{}.String(): false,
+		stamp.Repo.String() + "-012-ab": false, stamp.Repo.String() + "-18446744073709551616-ab": false,
+	} {
+		for method, suffix := range map[string]string{http.MethodGet: "/info/refs", http.MethodPost: "/git-receive-pack"} {
+			path := "/a/b.git/~" + segment + suffix
+			_, name, _ := MatchRoute(method, path, "service=git-receive-pack")
+			require.Equal(t, isValid, name == "a/b", path)
+			require.Equal(t, isValid, FindStamp(path) == stamp, path)
+		}
+	}
 }

@@ -50,7 +50,7 @@ type Service struct {
 var ErrNoCredentials = status.Errorf(status.Unauthenticated, "a token is required, as the password or as a Bearer header")
 
 // MatchRoute returns the operation and repository name of a smart HTTP URL.
-// The ".git" suffix and a slash after the repository name are optional.
+// The ".git" suffix and a slash after the repository name are optional. The name excludes a stamp.
 func MatchRoute(method, path, query string) (operation Operation, name string, ok bool) {
 	switch method {
 	case "GET":
@@ -72,6 +72,7 @@ func MatchRoute(method, path, query string) (operation Operation, name string, o
 	if !ok || operation == DumbAdvertise && strings.HasPrefix(path, "/v1/repos/") {
 		return 0, "", false
 	}
+	name, _ = cutStamp(name)
 	return operation, strings.TrimSuffix(strings.Trim(name, "/"), ".git"), true
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"strings"
 
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/pktline"
@@ -156,3 +157,11 @@ func writeFetchResult(writer io.Writer, result *actorapi.FetchResponse, stream *
 }
 
 var flushPacket = []byte(pktline.FlushPacket)
+
+// usesLibcurl reports whether userAgent is that of git itself, which is "git/" and a version of at least three parts.
+// libgit2 sends "git/2.0 (...)".
+func usesLibcurl(userAgent string) bool {
+	rest, isGit := strings.CutPrefix(userAgent, "git/")
+	rest, hasMajor := strings.CutPrefix(strings.TrimLeft(rest, "0123456789"), ".")
+	return isGit && hasMajor && strings.HasPrefix(strings.TrimLeft(rest, "0123456789"), ".")
+}

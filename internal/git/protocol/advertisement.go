@@ -23,8 +23,6 @@ const (
 		"deepen-since deepen-not deepen-relative no-progress include-tag filter " +
 		"allow-tip-sha1-in-want allow-reachable-sha1-in-want"
 	receivePackCapabilities = "report-status " + ReportStatusV2 + " delete-refs side-band-64k quiet atomic ofs-delta push-options"
-	// markerPrefix starts the marker, a capability that a client sends with a push only if the advertisement had it.
-	markerPrefix = "agent="
 )
 
 // These sizes only preallocate a buffer.
@@ -40,7 +38,6 @@ type advertisementEncoder struct {
 	// peelsTags adds the target of each annotated tag.
 	peelsTags    bool
 	numbersHaves bool
-	omitsFormat  bool
 	// fetchedRefs is nil for a push, whose advertisement has no aliases.
 	fetchedRefs Refs
 }
@@ -62,9 +59,8 @@ func (e *advertisementEncoder) appendLine(id object.ID, name, suffix string) {
 	buffer = append(append(buffer, name...), suffix...)
 	if e.capabilities != "" {
 		buffer = append(buffer, 0)
-		if !e.omitsFormat { // libgit2 1.9 fails if object-format is the last capability.
-			buffer = append(append(append(buffer, "object-format="...), e.format.String()...), ' ')
-		}
+		// libgit2 1.9 fails if object-format is the last capability.
+		buffer = append(append(append(buffer, "object-format="...), e.format.String()...), ' ')
 		buffer = append(buffer, e.capabilities...)
 		if e.headTarget != "" {
 			buffer = append(append(buffer, " symref=HEAD:"...), e.headTarget...)
@@ -129,10 +125,8 @@ func AppendCapabilitiesV2(buffer []byte, format object.Format) []byte {
 
 // ReceivePackOptions adapts the advertisement for a push to its client.
 type ReceivePackOptions struct {
-	// HasMarker makes git's push have PushRequest.HasMarker.
-	HasMarker bool
-	// Tag becomes that of PushRequest.GetTag. It must be model.NoTag unless the format is SHA-1.
-	Tag model.AdvertisementTag
+	// NamesAgent adds the capability `agent`.
+	NamesAgent bool
 	// NumbersHaves gives each `.have` line its own name. dulwich keeps one line of a name, and git ignores such names.
 	NumbersHaves bool
 }
@@ -149,11 +143,11 @@ func AppendReceivePackAdvertisement(buffer []byte, format object.Format, list *m
 
 func newReceivePackEncoder(buffer []byte, format object.Format, lineCount int, options ReceivePackOptions) advertisementEncoder {
 	capabilities := receivePackCapabilities
-	if options.HasMarker {
-		capabilities = receivePackCapabilities + " " + markerPrefix + "gitfleet"
+	if options.NamesAgent {
+		capabilities = receivePackCapabilities + " agent=gitfleet"
 	}
 	return advertisementEncoder{
 		buffer: appendServiceHeader(buffer, ReceivePackService, lineCount), format: format, capabilities: capabilities,
-		numbersHaves: options.NumbersHaves, omitsFormat: options.Tag == model.FormatOmitted,
+		numbersHaves: options.NumbersHaves,
 	}
 }

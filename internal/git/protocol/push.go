@@ -55,14 +55,12 @@ type PushRequest struct {
 	FromShallow bool
 	// The capabilities that the client requested.
 	Atomic, ReportStatus, ReportsOptions, SideBand, Quiet bool
-	// HasMarker is set if the client echoed the marker of AppendReceivePackAdvertisement.
-	HasMarker bool
 
 	// AdmittedObjects holds the ids of every AdmitObjectsOption. OptionError is set if one is malformed.
 	AdmittedObjects []object.ID
 	OptionError     error
 
-	hasOptions, hasFormat bool
+	hasOptions bool
 }
 
 // ReadPushRequest reads the shallow lines, commands and push options of a push, and leaves
@@ -145,26 +143,10 @@ func (r *PushRequest) parseCapabilities(capabilities []byte) {
 			r.SideBand = true
 		case "quiet":
 			r.Quiet = true
-		case "object-format=sha1":
-			r.hasFormat = true
 		case "push-options":
 			r.hasOptions = true
-		default:
-			r.HasMarker = r.HasMarker || bytes.HasPrefix(capability, []byte(markerPrefix))
 		}
 	}
-}
-
-// GetTag returns the tag of the advertisement that the push of git itself follows.
-// Git has echoed the object format since 2.28, and ReportStatusV2 since 2.29.
-func (r *PushRequest) GetTag() model.AdvertisementTag {
-	switch {
-	case !r.ReportsOptions || r.Format != object.SHA1:
-		return model.NoTag
-	case r.hasFormat:
-		return model.FormatOffered
-	}
-	return model.FormatOmitted
 }
 
 // cutWord splits text at its first space.

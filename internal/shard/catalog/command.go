@@ -32,10 +32,10 @@ type Command struct {
 	Tokens []model.TokenID `msg:"tk,omitempty"`
 	// RestoreWindow is how long the repositories that Delete or Expire removes stay restorable, in milliseconds.
 	RestoreWindow int64 `msg:"rw,omitempty"`
-	// PushSteps, from cluster version 4, updates a Pusher. Every replica's owner also caches it. It needs no operation.
+	// PushSteps, from cluster version 4, updates a Pusher. It needs no operation.
 	PushSteps []model.PushStep `msg:"ps,omitempty"`
-	// ForwardedLandings has the indexes in PushSteps of the landings that came through an HTTP proxy, or left their branch unchanged.
-	ForwardedLandings []int `msg:"fl,omitempty"`
+	// PushRecords has the indexes in PushSteps of those that also store a PushRecord.
+	PushRecords []int `msg:"fl,omitempty"`
 
 	// Create adds a live repository or a pending fork.
 	Create     *model.Repository `msg:"cr,omitempty"`

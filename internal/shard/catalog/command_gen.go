@@ -323,7 +323,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.ForwardedLandings == nil {
+	if z.PushRecords == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
@@ -553,9 +553,9 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "fl"
 			o = append(o, 0xa2, 0x66, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ForwardedLandings)))
-			for za0004 := range z.ForwardedLandings {
-				o = msgp.AppendInt(o, z.ForwardedLandings[za0004])
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PushRecords)))
+			for za0004 := range z.PushRecords {
+				o = msgp.AppendInt(o, z.PushRecords[za0004])
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
@@ -1258,18 +1258,18 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ForwardedLandings")
+				err = msgp.WrapError(err, "PushRecords")
 				return
 			}
-			if cap(z.ForwardedLandings) >= int(zb0005) {
-				z.ForwardedLandings = (z.ForwardedLandings)[:zb0005]
+			if cap(z.PushRecords) >= int(zb0005) {
+				z.PushRecords = (z.PushRecords)[:zb0005]
 			} else {
-				z.ForwardedLandings = make([]int, zb0005)
+				z.PushRecords = make([]int, zb0005)
 			}
-			for za0004 := range z.ForwardedLandings {
-				z.ForwardedLandings[za0004], bts, err = msgp.ReadIntBytes(bts)
+			for za0004 := range z.PushRecords {
+				z.PushRecords[za0004], bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ForwardedLandings", za0004)
+					err = msgp.WrapError(err, "PushRecords", za0004)
 					return
 				}
 			}
@@ -2259,7 +2259,7 @@ func (z *Command) Msgsize() (s int) {
 	for za0003 := range z.PushSteps {
 		s += z.PushSteps[za0003].Msgsize()
 	}
-	s += 3 + msgp.ArrayHeaderSize + (len(z.ForwardedLandings) * (msgp.IntSize)) + 3
+	s += 3 + msgp.ArrayHeaderSize + (len(z.PushRecords) * (msgp.IntSize)) + 3
 	if z.Create == nil {
 		s += msgp.NilSize
 	} else {

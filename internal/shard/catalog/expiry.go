@@ -84,9 +84,9 @@ func (c *Catalog) expireRows(command *Command) (expired []*model.Repository) {
 		case idempotencyRecordTable:
 			c.removeRow(expiryTable + suffix)
 			c.removeIdempotencyRecord(key)
-		case forwardedLandingTable:
+		case pushRecordTable:
 			c.removeRow(expiryTable + suffix)
-			c.removeForwardedLanding(key)
+			c.removePushRecord(key)
 		default:
 			c.removeRow(expiryTable + suffix)
 			c.removeRow(key)

@@ -1,17 +1,18 @@
 package catalog
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"gitfleet/internal/model"
 )
 
-// A Pusher or ForwardedLanding outlasts its last step by at least pusherRetention. Its expiry row moves once per pusherExpiryInterval.
+// A Pusher or PushRecord outlasts its last step by at least pusherRetention. Its expiry row moves once per pusherExpiryInterval.
 const pusherRetention, pusherExpiryInterval = 24 * time.Hour, time.Hour
 
-// forwardedLandingBytes covers the key, the fields and the expiry row of a ForwardedLanding.
-const forwardedLandingBytes = 128
+// pushRecordBytes covers the key, the fields and the expiry row of a PushRecord.
+const pushRecordBytes = 128
 
 func makePusherKey(step *model.PushStep) string {
 	return pusherTable + string(step.Token[:]) + step.Name
@@ -42,15 +43,15 @@ func (c *Catalog) GetPusher(step *model.PushStep) Pusher {
 func (c *Catalog) recordPushSteps(command *Command) {
 	for index := range command.PushSteps {
 		c.recordPushStep(&command.PushSteps[index], command.Time)
-		if slices.Contains(command.ForwardedLandings, index) {
-			c.recordForwardedLanding(&command.PushSteps[index], command.Time)
+		if slices.Contains(command.PushRecords, index) {
+			c.putPushRecord(&command.PushSteps[index], command.Time)
 		}
 	}
 }
 
 func (c *Catalog) recordPushStep(step *model.PushStep, now int64) {
 	key, pusher := makePusherKey(step), c.GetPusher(step)
-	if step.UpdatesHash != 0 && !step.IsRejected {
+	if step.Key != 0 && !step.IsRejected {
 		pusher.HasPush, pusher.LastPushSeq = true, max(pusher.LastPushSeq, step.Seq)
 	} else if step.Tag != model.NoTag && step.TagSeq >= pusher.TagSeq {
 		pusher.Tag, pusher.TagSeq = step.Tag, step.TagSeq
@@ -72,36 +73,48 @@ func (c *Catalog) extendPusherExpiry(key string, expiresAt, now int64) int64 {
 	return expiresAt
 }
 
-func makeForwardedLandingKey(step *model.PushStep) string {
-	return appendNumber(makeRepoKey(forwardedLandingTable, step.Repo)+string(step.Token[:]), step.UpdatesHash)
+func makePushRecordPrefix(id model.RepoID, token model.TokenID) string {
+	return makeRepoKey(pushRecordTable, id) + string(token[:])
 }
 
-// GetForwardedLanding returns the last landing with the repository, token and updates of step, or nil.
-func (c *Catalog) GetForwardedLanding(step *model.PushStep) *ForwardedLanding {
-	return getRow[ForwardedLanding](&c.overlay, makeForwardedLandingKey(step))
+// GetPushRecord returns the record of token in the repository id with key, or nil.
+func (c *Catalog) GetPushRecord(id model.RepoID, token model.TokenID, key uint64) *PushRecord {
+	return getRow[PushRecord](&c.overlay, appendNumber(makePushRecordPrefix(id, token), key))
 }
 
-func (c *Catalog) recordForwardedLanding(step *model.PushStep, now int64) {
-	key, landing := makeForwardedLandingKey(step), ForwardedLanding{Epoch: step.Epoch, AppliedAfterSeq: step.AppliedAfterSeq, IsRejected: step.IsRejected}
-	if previous := c.GetForwardedLanding(step); previous != nil {
-		if step.IsRejected && !previous.IsRejected && previous.Epoch == step.Epoch {
-			landing = *previous
+// ScanPushRecords yields the records of token in the repository id, in the order of their keys.
+func (c *Catalog) ScanPushRecords(id model.RepoID, token model.TokenID) iter.Seq2[uint64, *PushRecord] {
+	return func(yield func(uint64, *PushRecord) bool) {
+		for suffix, record := range scanRows[PushRecord](&c.overlay, makePushRecordPrefix(id, token), "") {
+			if !yield(parseNumber(suffix), record) {
+				return
+			}
 		}
-		landing.ExpiresAt = previous.ExpiresAt
-	} else if step.Token.Shard() != model.SystemShard { // No quota bounds the repositories of the admin token or a namespace token either.
-		c.addTokenUsage(landingUsageTable, step.Token, forwardedLandingBytes)
 	}
-	landing.ExpiresAt = c.extendPusherExpiry(key, landing.ExpiresAt, now)
-	c.putRow(key, &landing)
 }
 
-func (c *Catalog) removeForwardedLanding(key string) {
-	token := model.TokenID([]byte(key[len(forwardedLandingTable)+len(model.RepoID{}):]))
-	c.addTokenUsage(landingUsageTable, token, -forwardedLandingBytes)
+func (c *Catalog) putPushRecord(step *model.PushStep, now int64) {
+	key := appendNumber(makePushRecordPrefix(step.Repo, step.Token), step.Key)
+	record := PushRecord{Epoch: step.Epoch, FirstSeq: step.FirstSeq, IsRejected: step.IsRejected}
+	if previous := getRow[PushRecord](&c.overlay, key); previous != nil {
+		if step.IsRejected && !previous.IsRejected && previous.Epoch == step.Epoch {
+			record = *previous
+		}
+		record.ExpiresAt = previous.ExpiresAt
+	} else if step.Token.Shard() != model.SystemShard { // No quota bounds the repositories of the admin token or a namespace token either.
+		c.addTokenUsage(pushRecordUsageTable, step.Token, pushRecordBytes)
+	}
+	record.ExpiresAt = c.extendPusherExpiry(key, record.ExpiresAt, now)
+	c.putRow(key, &record)
+}
+
+func (c *Catalog) removePushRecord(key string) {
+	token := model.TokenID([]byte(key[len(pushRecordTable)+len(model.RepoID{}):]))
+	c.addTokenUsage(pushRecordUsageTable, token, -pushRecordBytes)
 	c.removeRow(key)
 }
 
-// GetLandingUsage returns the bytes of the ForwardedLanding rows of token, or 0 unless it is a repository token.
-func (c *Catalog) GetLandingUsage(token model.TokenID) int64 {
-	return c.getTokenUsage(landingUsageTable, token)
+// GetPushRecordUsage returns the bytes of the PushRecord rows of token, or 0 unless it is a repository token.
+func (c *Catalog) GetPushRecordUsage(token model.TokenID) int64 {
+	return c.getTokenUsage(pushRecordUsageTable, token)
 }

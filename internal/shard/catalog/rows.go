@@ -29,7 +29,7 @@ const (
 	importTable            = "I" // key and nonce of an import -> importRow
 	derivationTable        = "k" // issuing token id, derived token id -> numberRow (unused)
 	labelTable             = "l" // KEY=VALUE, NUL, name -> numberRow (unused)
-	forwardedLandingTable  = "L" // repository id, token id, hash of the updates -> ForwardedLanding
+	pushRecordTable        = "L" // repository id, token id, key -> PushRecord
 	housekeepingTable      = "m" // time of a garbage mark or 0, repository id -> numberRow (log index of the last request)
 	nameTable              = "n" // name -> model.RepoID
 	restorableTable        = "o" // name, NUL, ^DeletedIndex -> model.RepoID
@@ -45,7 +45,7 @@ const (
 	expiryTable            = "x" // time, key of the expiring row -> numberRow (unused)
 	tombstoneTable         = "z" // repository id -> Tombstone
 	idempotencyUsageTable  = "y" // token id -> numberRow (bytes of the idempotency records that are charged to it)
-	landingUsageTable      = "Y" // repository token id -> numberRow (bytes of its rows in forwardedLandingTable)
+	pushRecordUsageTable   = "Y" // repository token id -> numberRow (bytes of its rows in pushRecordTable)
 )
 
 type numberRow uint64
@@ -75,7 +75,7 @@ type Tombstone struct {
 	Epochs       model.EpochStarts `msg:"e,omitempty"`
 }
 
-// Pusher summarizes the logged steps of one token on one name, for an owner that has not cached them.
+// Pusher shows whether a token has pushed to an earlier repository of a name. Only release 06eae7c reads its tag and sequence numbers.
 type Pusher struct {
 	// The tag and the sequence numbers are those of Repo in Epoch.
 	Epoch model.RecoveryEpoch `msg:"e"`
@@ -91,12 +91,12 @@ type Pusher struct {
 	ExpiresAt          int64 `msg:"x"`
 }
 
-// ForwardedLanding is a decided landing that a proxy may resend. No ref event names its source commit.
-type ForwardedLanding struct {
-	Epoch           model.RecoveryEpoch `msg:"e"`
-	AppliedAfterSeq uint64              `msg:"s"`
-	ExpiresAt       int64               `msg:"x"`
-	// IsRejected is set if no logged push of its updates was accepted in Epoch.
+// PushRecord is a stored pushdedup.Record.
+type PushRecord struct {
+	Epoch     model.RecoveryEpoch `msg:"e"`
+	FirstSeq  uint64              `msg:"s"`
+	ExpiresAt int64               `msg:"x"`
+	// IsRejected is set if every step with its key in Epoch was rejected.
 	IsRejected bool `msg:"r,omitempty"`
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ForwardedLanding) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *PushRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
 	zb0001Len := uint32(4)
@@ -33,7 +33,7 @@ func (z *ForwardedLanding) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		// string "s"
 		o = append(o, 0xa1, 0x73)
-		o = msgp.AppendUint64(o, z.AppliedAfterSeq)
+		o = msgp.AppendUint64(o, z.FirstSeq)
 		// string "x"
 		o = append(o, 0xa1, 0x78)
 		o = msgp.AppendInt64(o, z.ExpiresAt)
@@ -47,7 +47,7 @@ func (z *ForwardedLanding) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *ForwardedLanding) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *PushRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -71,9 +71,9 @@ func (z *ForwardedLanding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "s":
-			z.AppliedAfterSeq, bts, err = msgp.ReadUint64Bytes(bts)
+			z.FirstSeq, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AppliedAfterSeq")
+				err = msgp.WrapError(err, "FirstSeq")
 				return
 			}
 		case "x":
@@ -101,7 +101,7 @@ func (z *ForwardedLanding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ForwardedLanding) Msgsize() (s int) {
+func (z *PushRecord) Msgsize() (s int) {
 	s = 1 + 2 + z.Epoch.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.BoolSize
 	return
 }

@@ -177,14 +177,14 @@ func TestCheckRedundant_failsUnlessTheFormerReplicaDeniesHavingALostExtent(t *te
 	}
 }
 
-func TestCheckRejections_failsOnlyAPushOfWhichNothingWasApplied(t *testing.T) {
+func TestFinishPush_failsOnlyAPushOfWhichNothingWasApplied(t *testing.T) {
 	t.Parallel()
 	l := startSingleOwner(t).waitForLeader(1)
-	call := &shardapi.PushCall{Request: shardapi.PushRequest{Updates: make([]model.RefUpdate, 2), FollowsAdvertisement: true}}
+	call := &shardapi.PushCall{Request: shardapi.PushRequest{Updates: make([]model.RefUpdate, 2), FollowsAdvertisement: true, MayBeResent: true}}
 	for _, firstReason := range []string{"", protocol.StaleReason} {
 		result, err := (&model.PushResult{Rejections: []string{firstReason, protocol.StaleReason}}).MarshalMsg(nil)
 		require.NoError(t, err)
-		toDeletedRepository := &queuedWrite{call: call, origin: &pushOrigin{step: model.PushStep{Repo: model.NewRepoID(1)}}}
+		toDeletedRepository := &queuedWrite{call: call, checked: &checkedPush{push: describePush(&call.Request)}}
 		response, err := l.finishPush(t.Context(), toDeletedRepository, &shardapi.WriteResponse{Result: result}, nil)
 		require.Equal(t, firstReason == "", err == nil)
 		if err == nil {

@@ -20,10 +20,6 @@ import (
 
 func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
 	request := &call.Request
-	if request.HasMarker && l.service.config.Directory.GetClusterVersion() < model.ClusterVersion3 {
-		// This owner would not record a rewind of the push, whose copy could then be applied.
-		return nil, status.Errorf(status.Unavailable, "the owner of shard %d has not learned of cluster version 3, at which the refs were advertised", l.shard.id)
-	}
 	if err := l.checkPushGracePeriod(&request.Target); err != nil {
 		return nil, err
 	}
@@ -35,7 +31,7 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		if err := l.checkPushAllowed(repository, diskspace.MinForWrites); err != nil {
 			return err
 		}
-		return cmp.Or(c.AdmitAttempt(call.Attempt), l.checkIdempotencyLimit(c, &request.Target, request.Idempotency), l.checkLandingLimit(c, repository, request))
+		return cmp.Or(c.AdmitAttempt(call.Attempt), l.checkIdempotencyLimit(c, &request.Target, request.Idempotency))
 	}
 	if err := l.admitWrite(ctx, admit); err != nil {
 		return nil, err
@@ -107,7 +103,7 @@ func (s *shard) runBatch(id model.RepoID, batch []*queuedWrite) {
 	if err == nil {
 		batchTimeline := &timeline.Timeline{Context: l.ctx}
 		l.ctx = batchTimeline
-		err = l.commitBatch(id, batch)
+		err = l.logRejection(batch, l.commitBatch(id, batch))
 		stages := batchTimeline.ListStages()
 		for _, write := range batch {
 			write.stages = stages
@@ -132,7 +128,12 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	}
 	request := &actorapi.PrepareRequest{Repo: l.getCurrentState(repository), SizeBytes: repository.SizeBytes, ClusterVersion: l.service.config.Directory.GetClusterVersion()}
 	request.KeepsLineage, request.Time = l.isFlatteningRefused(repository), l.getEarliestTime()
-	batch = l.dropCopies(&request.Repo, batch)
+	return l.decideBatch(repository, request, l.dropCopies(repository, batch))
+}
+
+// decideBatch is commitBatch for writes that are no copies. request lacks their mutations.
+func (l leader) decideBatch(repository *model.Repository, request *actorapi.PrepareRequest, batch []*queuedWrite) error {
+	id := repository.State.ID
 	if len(batch) == 0 {
 		return nil
 	}
@@ -151,6 +152,9 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	if err := l.checkQuota(repository, batch, prepared); err != nil {
 		return err // The write queue then decides the writes of a larger batch one by one.
 	}
+	if remaining := dropAcceptedCopies(batch, prepared); len(remaining) < len(batch) {
+		return l.decideBatch(repository, request, remaining)
+	}
 	command, err := l.newCommitCommand(&request.Repo, batch, prepared)
 	if err != nil {
 		return err
@@ -159,12 +163,12 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	failpoint.WaitIfHeld(failpoint.Prepared)
 	var index uint64
 	if len(prepared.Effect) == 0 {
-		if index, err = l.confirmRejections(command.Commit); err == nil && len(command.ForwardedLandings) > 0 {
-			err = l.logPushSteps(command.PushSteps, command.ForwardedLandings)
+		if index, err = l.confirmRejections(command.Commit); err == nil {
+			err = l.logPushSteps(command)
 		}
 	} else if index, err = l.commitEffect(command, batch, prepared); err == nil {
 		l.service.recentPushes.addBatch(request, prepared)
-		l.extendHistory(request, prepared)
+		l.updateHistory(id, prepared.Event)
 	}
 	for _, write := range batch {
 		write.response.Index = index
@@ -223,10 +227,8 @@ func (l leader) newCommitCommand(state *model.RepoState, batch []*queuedWrite, p
 				push.IdempotencyRecord = push.Result // The gateway could not know the new tip.
 			}
 			commit.Pushes = append(commit.Pushes, push)
-			if write.origin != nil {
-				l.addPushStep(command, write.origin, result)
-			}
 		}
+		l.addPushSteps(command, write, result)
 	}
 	return command, nil
 }

@@ -62,8 +62,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 		if err := l.addClonedHaves(ctx, repository, &response.Advertisement.Refs); err != nil {
 			return nil, err
 		}
-		response.Advertisement.AllowsMarker = l.precedesFirstRewind(state)
-		err = l.recordPushAdvertisement(ctx, state.ID, call, response)
+		err = l.stampAdvertisement(ctx, state.ID, call, response)
 	}
 	return response, err
 }

@@ -37,36 +37,6 @@ func (c *routedCluster) runAcrossFailover(methodID uint8, beforeRetry func(), op
 	return <-finished
 }
 
-func TestAdvertise_isRecordedOnceAcrossAFailover(t *testing.T) {
-	t.Parallel()
-	for name, hasConcurrentPush := range map[string]bool{"single push": false, "concurrent push": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startRoutedCluster(t)
-			p, tip := createRewoundRepository(c.nodes[0], c.newTarget(1).Name)
-			advertise := func() error {
-				return getError(c.router.Advertise(t.Context(), p.target, &shardapi.PushClient{IsForwarded: true}, 0))
-			}
-			newRequest := func(prefix string) shardapi.PushRequest {
-				return shardapi.PushRequest{Updates: newTagUpdates(prefix, 1, tip), IsForwarded: true}
-			}
-			undone := newRequest("undone")
-			require.NoError(t, advertise())
-			require.Empty(t, p.sendPush(undone))
-			p.withNewToken().requireCommand(invertUpdates(undone.Updates)...)
-
-			next, beforeRetry := gitPusher{c.nodes[1], p.target}, func() {}
-			if hasConcurrentPush { // It consumes the advertisement of the lost response.
-				require.NoError(t, advertise())
-				beforeRetry = func() { require.Empty(t, next.sendPush(newRequest("concurrent"))) }
-			}
-			require.NoError(t, c.runAcrossFailover(shardapi.Advertise.GetID(), beforeRetry, advertise))
-			require.Empty(t, next.sendPush(newRequest("later")))
-			next.requireCopy(undone)
-		})
-	}
-}
-
 func TestCollection_reportsItsRemovedObjectsAcrossAFailover(t *testing.T) {
 	t.Parallel()
 	for name, idempotency := range map[string]*model.Idempotency{"unkeyed": nil, "keyed": {Key: [16]byte{1}}} {

@@ -14,14 +14,13 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
 // The branch has the commit before the original landing, which therefore has no ref event.
 func TestPush_copyOfALandingWithoutAnEventKeepsARewind(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ losesRecord, hasOtherPusher bool }{
+	for name, test := range map[string]struct{ losesHistory, hasOtherPusher bool }{
 		"recorded":               {false, false},
 		"recorded, other pusher": {false, true},
 		"lost":                   {true, false},
@@ -43,8 +42,8 @@ func TestPush_copyOfALandingWithoutAnEventKeepsARewind(t *testing.T) {
 			tip := n.readTip(p.target)
 			request := p.beginCommand(true, model.RefUpdate{Name: "refs/land/main", New: tip})
 			require.NotContains(t, p.sendPush(request), protocol.PossibleCopyReason)
-			if test.losesRecord {
-				n.resends.pushers.records.Purge()
+			if test.losesHistory {
+				n.histories.InvalidateAll()
 			}
 			admin.requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: tip, New: base})
 			result := p.sendPush(request)
@@ -59,7 +58,7 @@ func TestPush_landingWithoutAnEventIsRecognizedByTheNextOwner(t *testing.T) {
 	owner, follower := startTwoReplicas(t)
 	for index, test := range []struct{ isForwarded, hasConflict bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
 		for variant := range 4 {
-			hasEarlierRewind, losesRecord := variant&1 != 0, variant&2 != 0
+			hasEarlierRewind, losesHistory := variant&1 != 0, variant&2 != 0
 			name := fmt.Sprint("a/", index, "-", variant)
 			admin := gitPusher{owner, owner.createTarget(name)}
 			p, base := admin.withNewToken(), owner.pushCommit(admin.target, object.ID{})
@@ -96,12 +95,12 @@ func TestPush_landingWithoutAnEventIsRecognizedByTheNextOwner(t *testing.T) {
 			follower.takeLeadership(owner)
 			owner, follower = follower, owner
 			admin.node, p.node = owner, owner
-			if losesRecord {
-				owner.resends.pushers.records.Purge()
+			if losesHistory {
+				owner.histories.InvalidateAll()
 			}
 			admin.requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: tip, New: base})
-			for range 2 {
-				assert.Contains(t, p.sendPush(request), protocol.PossibleCopyReason, name)
+			for _, transmission := range []shardapi.PushRequest{request, resend(request)} {
+				assert.Contains(t, p.sendPush(transmission), protocol.PossibleCopyReason, name)
 			}
 			if !assert.Equal(t, base, owner.readTip(p.target), name) {
 				continue
@@ -123,7 +122,7 @@ func TestPush_landingWithoutAnEventIsNotAnsweredWithoutItsRow(t *testing.T) {
 	c := newTestCluster(t, []model.NodeID{1})
 	var failsRows atomic.Bool
 	c.stepHook = func(_ stepKind, entry []byte) (runsStep bool, fault error) {
-		if command, err := catalog.DecodeCommand(entry); err == nil && len(command.ForwardedLandings) > 0 && failsRows.Load() {
+		if command, err := catalog.DecodeCommand(entry); err == nil && len(command.PushRecords) > 0 && failsRows.Load() {
 			return false, status.Errorf(status.OutcomeUnknown, "injected failure of a proposal")
 		}
 		return true, nil
@@ -132,24 +131,22 @@ func TestPush_landingWithoutAnEventIsNotAnsweredWithoutItsRow(t *testing.T) {
 	l := n.waitForLeader(1)
 	p, base := createRewoundRepository(n, "a/b")
 	tip := n.pushCommit(p.target, base)
-	// The first landing has a conflict, whose attempt the gateway resolves.
-	expectedCodes := []status.Code{status.OutcomeUnknown, status.Unavailable}
-	for index, request := range []shardapi.PushRequest{p.newLanding(base), p.beginCommand(true, model.RefUpdate{Name: "refs/land/main", New: tip})} {
+	for _, request := range []shardapi.PushRequest{p.newLanding(base), p.beginCommand(true, model.RefUpdate{Name: "refs/land/main", New: tip})} {
 		request.Target = p.target
 		failsRows.Store(true)
 		_, err := l.commitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
-		require.Equal(t, expectedCodes[index], status.GetCode(err))
+		require.Equal(t, status.Unavailable, status.GetCode(err))
 		failsRows.Store(false)
 		require.NotContains(t, p.sendPush(request), protocol.PossibleCopyReason)
 	}
 }
 
-func TestPush_conflictWithAnUnknownOutcomeIsResolvedByItsAttempt(t *testing.T) {
+func TestPush_conflictIsReportedAgainAfterItsRecordFails(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1})
 	var failsRows, commitsRows atomic.Bool
 	c.stepHook = func(_ stepKind, entry []byte) (runsStep bool, fault error) {
-		if command, err := catalog.DecodeCommand(entry); err == nil && len(command.ForwardedLandings) > 0 && failsRows.Swap(false) {
+		if command, err := catalog.DecodeCommand(entry); err == nil && len(command.PushRecords) > 0 && failsRows.Swap(false) {
 			return commitsRows.Load(), status.Errorf(status.OutcomeUnknown, "injected failure of a proposal")
 		}
 		return true, nil
@@ -167,15 +164,8 @@ func TestPush_conflictWithAnUnknownOutcomeIsResolvedByItsAttempt(t *testing.T) {
 		commitsRows.Store(isCommitted)
 		failsRows.Store(true)
 		_, err := l.commitPush(t.Context(), call)
-		require.Equal(t, status.OutcomeUnknown, status.GetCode(err))
-
-		resolution := n.resolveAttempt(call.Attempt)
-		require.Equal(t, !isCommitted, resolution.Aborted)
-		result := string(resolution.Result)
-		if resolution.Aborted {
-			result = p.sendPush(call.Request)
-		}
-		require.Contains(t, result, "conflict")
+		require.Equal(t, status.Unavailable, status.GetCode(err))
+		require.Contains(t, p.sendPush(call.Request), "conflict")
 		require.Equal(t, tip, n.readTip(p.target))
 	}
 }
@@ -198,7 +188,5 @@ func TestPush_repeatedCallOfALandingAboveTheQuotaIsRefusedByTheNextOwner(t *test
 	follower.takeLeadership(owner)
 	_, err = follower.waitForLeader(1).commitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
 	require.Equal(t, base, follower.readTip(p.target))
-	knownbug.ExpectFailure(t, "a landing above the quota gets an unknown outcome in a failover", func(t require.TestingT) {
-		require.Equal(t, status.LimitExceeded, status.GetCode(err))
-	})
+	require.Equal(t, status.LimitExceeded, status.GetCode(err))
 }

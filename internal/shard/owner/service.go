@@ -80,7 +80,7 @@ type Service struct {
 	tipProposals singleflight.Group
 	// keyedCollections joins the concurrent copies of a collection request.
 	keyedCollections   singleflight.Group
-	resends            resendCaches
+	histories          *historyCache
 	requests           requestCounter
 	lineageChecks      *lineageChecks
 	keptLineages       *keptLineageCache
@@ -98,7 +98,7 @@ func NewService(config Config) *Service {
 		router:             router.New(config.Network, config.Directory),
 		refs:               newRefCache(),
 		recentPushes:       newRecentPushCache(),
-		resends:            newResendCaches(),
+		histories:          newHistoryCache(),
 		lineageChecks:      newLineageChecks(),
 		keptLineages:       newKeptLineageCache(),
 		refusedFlattenings: newRefusedFlatteningCache(),

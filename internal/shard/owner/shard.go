@@ -46,7 +46,7 @@ type shard struct {
 
 // OpenShard opens the local replica of a data shard and starts the loops of its owner, which end with the replica.
 func (s *Service) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.StateMachine, error) {
-	changes := &observer{id: id, refs: s.refs, recentPushes: s.recentPushes, pushers: s.resends.pushers, maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(), housekeepingSignal: wait.NewSignal(), outboxSignal: wait.NewSignal()}
+	changes := &observer{id: id, refs: s.refs, recentPushes: s.recentPushes, maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(), housekeepingSignal: wait.NewSignal(), outboxSignal: wait.NewSignal()}
 	r, err := s.config.Replicas.OpenReplica(host, id, changes)
 	if err != nil {
 		return nil, err
@@ -71,7 +71,6 @@ type observer struct {
 	id           model.ShardID
 	refs         *refCache
 	recentPushes *recentPushCache
-	pushers      *pusherCache
 
 	feeds feedBuffer
 
@@ -93,8 +92,6 @@ func (o *observer) OnRelease(id model.RepoID) {
 	o.recentPushes.remove(id)
 	o.maintenanceSignal.Notify()
 }
-
-func (o *observer) OnPushStep(step *model.PushStep) { o.pushers.applyStep(step) }
 
 func (o *observer) OnReset() {
 	for id := range o.refs.Keys() {

@@ -1,10 +1,8 @@
 package owner
 
 import (
-	"slices"
 	"sync"
 
-	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/panics"
@@ -30,8 +28,8 @@ type queuedWrite struct {
 	removed *actorapi.StageResponse
 	// stage is nil for a small push.
 	stage *stage
-	// origin is set for the push of a Git client once it has reached a batch.
-	origin *pushOrigin
+	// checked is set for the push of a Git client once it has reached a batch.
+	checked *checkedPush
 	// isAnswered is set if response and err do not depend on the other writes of the batch.
 	isAnswered bool
 
@@ -55,13 +53,6 @@ func (w *queuedWrite) getPack() []byte {
 
 func (w *queuedWrite) needsOwnBatch() bool {
 	return len(w.mergedRows) > 0 || w.mutation.Landing.SharesParent()
-}
-
-// landsOnAny reports whether w is a Git client's landing on one of branches. The actor refuses one on HEAD.
-func (w *queuedWrite) landsOnAny(branches map[string]bool) bool {
-	return w.mutation.Landing == nil && slices.ContainsFunc(w.mutation.Updates, func(update model.RefUpdate) bool {
-		return protocol.IsLanding(update) && branches[protocol.ResolveLandingBranch(update, "")]
-	})
 }
 
 // writeQueues runs one batch at a time for each repository.
@@ -134,24 +125,20 @@ func (q *writeQueues) takeBatch(id model.RepoID) []*queuedWrite {
 }
 
 // countBatchWrites returns how many of waiting form the next batch. An effect holds only one
-// compaction, so a second one starts another batch. So does a landing on a branch that the batch
-// may rewind, because the search for its original sees only committed rewinds.
+// compaction, so a second one starts another batch. So does a write that may be a copy because of the batch.
 func countBatchWrites(waiting []*queuedWrite) (count int) {
-	hasCompaction, replacedRefs := false, map[string]bool{}
+	hasCompaction, earlier := false, newBatchPrefix()
 	for byteCount := 0; count < min(len(waiting), maxBatchWrites); count++ {
 		write := waiting[count]
 		byteCount += write.mutation.Msgsize()
 		if count > 0 && (byteCount > maxBatchBytes || write.needsOwnBatch() || waiting[0].needsOwnBatch()) {
 			break
 		}
-		if write.landsOnAny(replacedRefs) {
+		if earlier.mayMakeCopy(write) {
 			break
 		}
-		hasSuccessor := count+1 < len(waiting)
-		for _, update := range write.mutation.Updates {
-			if hasSuccessor && !update.Old.IsZero() {
-				replacedRefs[update.Name] = true
-			}
+		if count+1 < len(waiting) {
+			earlier.addWrite(write)
 		}
 		if write.call == nil && write.stage != nil {
 			if hasCompaction {

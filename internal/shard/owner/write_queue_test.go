@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
@@ -72,13 +73,14 @@ func TestWriteQueues_panicFailsOnlyItsBatch(t *testing.T) {
 }
 
 func TestCountBatchWrites_stopsBeforeLandingOnAReplacedBranch(t *testing.T) {
-	newWrite := func(update model.RefUpdate) *queuedWrite {
-		return &queuedWrite{call: new(shardapi.PushCall), mutation: actorapi.Mutation{Updates: []model.RefUpdate{update}}}
+	newWrite := func(updates ...model.RefUpdate) *queuedWrite {
+		return &queuedWrite{call: &shardapi.PushCall{Request: shardapi.PushRequest{Target: shardapi.Target{TokenID: model.NewTokenID(1)}, Updates: updates}},
+			mutation: actorapi.Mutation{Updates: updates}}
 	}
-	replacement := newUpdate(0, 2, 1)
+	replacement := model.RefUpdate{Name: "refs/heads/0", Old: newPushCall(shardapi.Target{}, object.ID{}, 0).Request.Updates[0].New}
 	for branch, expected := range map[string]int{"0": 2, "1": 3} {
 		landing := newWrite(model.RefUpdate{Name: "refs/land/" + branch, New: replacement.Old})
-		require.Equal(t, expected, countBatchWrites([]*queuedWrite{landing, newWrite(replacement), landing}), branch)
+		require.Equal(t, expected, countBatchWrites([]*queuedWrite{landing, newWrite(replacement), newWrite(landing.mutation.Updates...)}), branch)
 	}
 }
 

@@ -24,8 +24,6 @@ type Observer interface {
 	OnNewTerm()
 	// OnRelease reports a deleted repository whose data is no longer kept.
 	OnRelease(id model.RepoID)
-	// OnPushStep reports an element of catalog.Command.PushSteps.
-	OnPushStep(step *model.PushStep)
 	// OnReset reports that the replica skips entries or is destroyed, so any repository may be gone.
 	OnReset()
 	// OnCollectionDue and OnExpiryChange are those of catalog.Observer.
@@ -184,11 +182,6 @@ func (r *Replica) Apply(index uint64, data []byte) any {
 	}
 	if command != nil && command.RequiresExtents() {
 		r.extentChangeIndex = index
-	}
-	if command != nil && outcome.Err == nil {
-		for stepIndex := range command.PushSteps {
-			r.observer.OnPushStep(&command.PushSteps[stepIndex])
-		}
 	}
 	if r.catalog.NeedsCheckpoint() {
 		r.checkpointSignal.Notify()

@@ -23,12 +23,11 @@ import (
 
 type ignoringObserver struct{}
 
-func (ignoringObserver) OnPushStep(*model.PushStep) {}
-func (ignoringObserver) OnNewTerm()                 {}
-func (ignoringObserver) OnRelease(model.RepoID)     {}
-func (ignoringObserver) OnReset()                   {}
-func (ignoringObserver) OnCollectionDue()           {}
-func (ignoringObserver) OnExpiryChange(int64)       {}
+func (ignoringObserver) OnNewTerm()             {}
+func (ignoringObserver) OnRelease(model.RepoID) {}
+func (ignoringObserver) OnReset()               {}
+func (ignoringObserver) OnCollectionDue()       {}
+func (ignoringObserver) OnExpiryChange(int64)   {}
 
 // newTestReplica returns a replica of shard 1 without a Raft group or background work.
 func newTestReplica(t *testing.T, config Config, rows catalog.Store) *Replica {

@@ -75,8 +75,6 @@ type AdvertiseCall struct {
 	// refs, and sends 64 for protocol v2.
 	ProtocolVersion int              `msg:"RefLimit"`
 	TermReport      model.TermReport `msg:"Witness"`
-	// AdvertisementID is equal in the repetitions of a call, which the owner records as one advertisement. For 0 the owner chooses it.
-	AdvertisementID uint64 `msg:"ai,omitempty"`
 }
 
 // TermReportCall names the shard of GetTermReport.

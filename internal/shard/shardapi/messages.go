@@ -74,17 +74,20 @@ type Advertisement struct {
 	Format        object.Format
 	DefaultBranch string
 	Refs          model.RefList
-	// AllowsMarker is set for a push if the repository records rewinds and has had none.
+	// Stamp is set for a push, unless PushClient.IsStamped is. With NeedsStamp, the client must post to a URL that has it.
+	Stamp      model.PushStamp `msg:"S,omitzero"`
+	NeedsStamp bool            `msg:"N,omitempty"`
+	// AllowsMarker makes a gateway of release 06eae7c set PushRequest.HasMarker.
 	AllowsMarker bool `msg:"M,omitempty"`
-	// Tag is set for a push if PushClient.EchoesTag is.
-	Tag model.AdvertisementTag `msg:"T,omitempty"`
 }
 
 // PushClient describes the request for a push advertisement.
 type PushClient struct {
 	// IsForwarded is set if the request came through an HTTP proxy.
 	IsForwarded bool `msg:"X,omitempty"`
-	// EchoesTag is set if the client accepts an advertisement with any tag.
+	// IsStamped is set if its URL has a stamp.
+	IsStamped bool `msg:"S,omitempty"`
+	// EchoesTag makes an owner of release 06eae7c give the advertisement a tag, which model.UnmatchedTag does not match.
 	EchoesTag bool `msg:"T,omitempty"`
 }
 
@@ -99,14 +102,17 @@ type PushRequest struct {
 	// RequiresNoRefs rejects the updates if the repository has a ref.
 	RequiresNoRefs bool `msg:",omitempty"`
 	// FollowsAdvertisement is set for the push of a Git client. The owner then answers a possible copy of an
-	// earlier push with protocol.PossibleCopyReason. An owner that predates the field ignores it.
+	// earlier push with protocol.PossibleCopyReason.
 	FollowsAdvertisement bool `msg:",omitempty"`
-	// HasMarker proves that the push follows an advertisement with AllowsMarker.
+	// Stamp, ConnectionStamp, MayBeResent and IsBare are those of pushdedup.Push.
+	Stamp           model.PushStamp `msg:"S,omitzero"`
+	ConnectionStamp model.PushStamp `msg:"C,omitzero"`
+	MayBeResent     bool            `msg:"X,omitempty"`
+	IsBare          bool            `msg:"B,omitempty"`
+	// HasMarker comes only from gateways of release 06eae7c. It counts as MayBeResent.
 	HasMarker bool `msg:"M,omitempty"`
-	// Tag is that of the advertisement which the push follows, or model.NoTag.
+	// Tag is read only by owners of that release.
 	Tag model.AdvertisementTag `msg:"T,omitempty"`
-	// IsForwarded is set if the push came through an HTTP proxy.
-	IsForwarded bool `msg:"X,omitempty"`
 	// Landing is nil for the push of a Git client. A landing needs cluster version 3.
 	Landing *model.LandingOptions `msg:",omitempty"`
 	// Pack is a complete pack that travels in the log. A larger one is in

@@ -14,8 +14,8 @@ import (
 func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.AcceptsRuns == false {
 		zb0001Len--
@@ -32,10 +32,6 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Client == (PushClient{}) {
 		zb0001Len--
 		zb0001Mask |= 0x20
-	}
-	if z.AdvertisementID == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -78,16 +74,20 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "pc"
 			o = append(o, 0xa2, 0x70, 0x63)
 			// check for omitted fields
-			zb0002Len := uint32(2)
-			var zb0002Mask uint8 /* 2 bits */
+			zb0002Len := uint32(3)
+			var zb0002Mask uint8 /* 3 bits */
 			_ = zb0002Mask
 			if z.Client.IsForwarded == false {
 				zb0002Len--
 				zb0002Mask |= 0x1
 			}
-			if z.Client.EchoesTag == false {
+			if z.Client.IsStamped == false {
 				zb0002Len--
 				zb0002Mask |= 0x2
+			}
+			if z.Client.EchoesTag == false {
+				zb0002Len--
+				zb0002Mask |= 0x4
 			}
 			// variable map header, size zb0002Len
 			o = append(o, 0x80|uint8(zb0002Len))
@@ -100,6 +100,11 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 					o = msgp.AppendBool(o, z.Client.IsForwarded)
 				}
 				if (zb0002Mask & 0x2) == 0 { // if not omitted
+					// string "S"
+					o = append(o, 0xa1, 0x53)
+					o = msgp.AppendBool(o, z.Client.IsStamped)
+				}
+				if (zb0002Mask & 0x4) == 0 { // if not omitted
 					// string "T"
 					o = append(o, 0xa1, 0x54)
 					o = msgp.AppendBool(o, z.Client.EchoesTag)
@@ -115,11 +120,6 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "TermReport")
 			return
-		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "ai"
-			o = append(o, 0xa2, 0x61, 0x69)
-			o = msgp.AppendUint64(o, z.AdvertisementID)
 		}
 	}
 	return
@@ -207,6 +207,12 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Client", "IsForwarded")
 						return
 					}
+				case "S":
+					z.Client.IsStamped, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Client", "IsStamped")
+						return
+					}
 				case "T":
 					z.Client.EchoesTag, bts, err = msgp.ReadBoolBytes(bts)
 					if err != nil {
@@ -233,12 +239,6 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TermReport")
 				return
 			}
-		case "ai":
-			z.AdvertisementID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AdvertisementID")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -257,7 +257,7 @@ func (z *AdvertiseCall) Msgsize() (s int) {
 	for za0001 := range z.KnownRuns {
 		s += z.KnownRuns[za0001].Msgsize()
 	}
-	s += 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 3 + 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.TermReport.Msgsize() + 3 + msgp.Uint64Size
+	s += 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 3 + 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.TermReport.Msgsize()
 	return
 }
 
@@ -348,12 +348,20 @@ func (z *AdvertiseResponse) Msgsize() (s int) {
 func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
-	if z.AllowsMarker == false {
+	if z.Stamp.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.NeedsStamp == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.AllowsMarker == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -378,16 +386,23 @@ func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "S"
+			o = append(o, 0xa1, 0x53)
+			o, err = z.Stamp.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Stamp")
+				return
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "N"
+			o = append(o, 0xa1, 0x4e)
+			o = msgp.AppendBool(o, z.NeedsStamp)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "M"
 			o = append(o, 0xa1, 0x4d)
 			o = msgp.AppendBool(o, z.AllowsMarker)
-		}
-		// string "T"
-		o = append(o, 0xa1, 0x54)
-		o, err = z.Tag.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Tag")
-			return
 		}
 	}
 	return
@@ -429,16 +444,22 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Refs")
 				return
 			}
+		case "S":
+			bts, err = z.Stamp.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stamp")
+				return
+			}
+		case "N":
+			z.NeedsStamp, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NeedsStamp")
+				return
+			}
 		case "M":
 			z.AllowsMarker, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AllowsMarker")
-				return
-			}
-		case "T":
-			bts, err = z.Tag.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Tag")
 				return
 			}
 		default:
@@ -455,7 +476,7 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Advertisement) Msgsize() (s int) {
-	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize() + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize()
+	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize() + 2 + z.Stamp.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize
 	return
 }
 
@@ -3529,16 +3550,20 @@ func (z *PushCall) Msgsize() (s int) {
 func (z PushClient) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
 	_ = zb0001Mask
 	if z.IsForwarded == false {
 		zb0001Len--
 		zb0001Mask |= 0x1
 	}
-	if z.EchoesTag == false {
+	if z.IsStamped == false {
 		zb0001Len--
 		zb0001Mask |= 0x2
+	}
+	if z.EchoesTag == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3551,6 +3576,11 @@ func (z PushClient) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.IsForwarded)
 		}
 		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "S"
+			o = append(o, 0xa1, 0x53)
+			o = msgp.AppendBool(o, z.IsStamped)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "T"
 			o = append(o, 0xa1, 0x54)
 			o = msgp.AppendBool(o, z.EchoesTag)
@@ -3583,6 +3613,12 @@ func (z *PushClient) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsForwarded")
 				return
 			}
+		case "S":
+			z.IsStamped, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsStamped")
+				return
+			}
 		case "T":
 			z.EchoesTag, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3603,7 +3639,7 @@ func (z *PushClient) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z PushClient) Msgsize() (s int) {
-	s = 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize
+	s = 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize
 	return
 }
 
@@ -3611,8 +3647,8 @@ func (z PushClient) Msgsize() (s int) {
 func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -3626,20 +3662,32 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.HasMarker == false {
+	if z.Stamp.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.IsForwarded == false {
+	if z.ConnectionStamp.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.MayBeResent == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Landing == nil {
+	if z.IsBare == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
+	if z.HasMarker == false {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.Landing == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -3689,6 +3737,34 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.FollowsAdvertisement)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "S"
+			o = append(o, 0xa1, 0x53)
+			o, err = z.Stamp.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Stamp")
+				return
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "C"
+			o = append(o, 0xa1, 0x43)
+			o, err = z.ConnectionStamp.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "ConnectionStamp")
+				return
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "X"
+			o = append(o, 0xa1, 0x58)
+			o = msgp.AppendBool(o, z.MayBeResent)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "B"
+			o = append(o, 0xa1, 0x42)
+			o = msgp.AppendBool(o, z.IsBare)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "M"
 			o = append(o, 0xa1, 0x4d)
 			o = msgp.AppendBool(o, z.HasMarker)
@@ -3700,12 +3776,7 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Tag")
 			return
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
-			// string "X"
-			o = append(o, 0xa1, 0x58)
-			o = msgp.AppendBool(o, z.IsForwarded)
-		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Landing"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 			if z.Landing == nil {
@@ -3836,6 +3907,30 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FollowsAdvertisement")
 				return
 			}
+		case "S":
+			bts, err = z.Stamp.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stamp")
+				return
+			}
+		case "C":
+			bts, err = z.ConnectionStamp.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ConnectionStamp")
+				return
+			}
+		case "X":
+			z.MayBeResent, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MayBeResent")
+				return
+			}
+		case "B":
+			z.IsBare, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsBare")
+				return
+			}
 		case "M":
 			z.HasMarker, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3846,12 +3941,6 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Tag.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tag")
-				return
-			}
-		case "X":
-			z.IsForwarded, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsForwarded")
 				return
 			}
 		case "Landing":
@@ -3931,7 +4020,7 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PushRequest) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s = 3 + 7 + z.Target.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Updates {
 		s += z.Updates[za0001].Msgsize()
 	}
@@ -3939,7 +4028,7 @@ func (z *PushRequest) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 2 + msgp.BoolSize + 8
+	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 2 + z.Stamp.Msgsize() + 2 + z.ConnectionStamp.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8
 	if z.Landing == nil {
 		s += msgp.NilSize
 	} else {

@@ -20,11 +20,24 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// beginCommand requests an advertisement as git does, and returns the push of updates that follows it.
+// beginCommand requests an advertisement and follows its redirect as git does. It returns the push of updates that follows.
 func (p gitPusher) beginCommand(isForwarded bool, updates ...model.RefUpdate) shardapi.PushRequest {
-	call := &shardapi.AdvertiseCall{Target: p.target, ForPush: true, Client: shardapi.PushClient{IsForwarded: isForwarded, EchoesTag: true}}
+	call := &shardapi.AdvertiseCall{Target: p.target, ForPush: true, Client: shardapi.PushClient{IsForwarded: isForwarded}}
 	advertisement := requireCall(p.node, shardapi.Advertise, call).Advertisement
-	return shardapi.PushRequest{Updates: updates, HasMarker: advertisement.AllowsMarker, Tag: advertisement.Tag, IsForwarded: isForwarded}
+	request := shardapi.PushRequest{Updates: updates, MayBeResent: isForwarded}
+	if advertisement.NeedsStamp {
+		request.Stamp = advertisement.Stamp
+	}
+	if !isForwarded {
+		request.ConnectionStamp = advertisement.Stamp
+	}
+	return request
+}
+
+// resend returns request as it arrives on a new connection.
+func resend(request shardapi.PushRequest) shardapi.PushRequest {
+	request.ConnectionStamp, request.MayBeResent = model.PushStamp{}, true
+	return request
 }
 
 func (p gitPusher) requireCommand(updates ...model.RefUpdate) {
@@ -35,7 +48,9 @@ func (p gitPusher) requireCommand(updates ...model.RefUpdate) {
 func (p gitPusher) requireCopy(request shardapi.PushRequest) {
 	p.node.t.Helper()
 	seq := p.node.getState(p.target).Seq
-	require.Contains(p.node.t, p.sendPush(request), protocol.PossibleCopyReason)
+	for _, transmission := range []shardapi.PushRequest{request, resend(request)} {
+		require.Contains(p.node.t, p.sendPush(transmission), protocol.PossibleCopyReason)
+	}
 	require.Equal(p.node.t, seq, p.node.getState(p.target).Seq)
 }
 
@@ -43,6 +58,9 @@ func (p gitPusher) withNewToken() gitPusher {
 	p.target.TokenID = model.NewTokenID(1)
 	return p
 }
+
+// largeUpdateCount is half of what a cached history holds.
+const largeUpdateCount = 12_288
 
 // createRewoundRepository returns a pusher and the tip of a repository that has had a rewind.
 func createRewoundRepository(n *testNode, name string) (gitPusher, object.ID) {
@@ -61,7 +79,7 @@ func invertUpdates(updates []model.RefUpdate) (inverted []model.RefUpdate) {
 	return inverted
 }
 
-// Each client has its own token, and resends only before its next command. Every outcome is then decidable.
+// Each client has its own token, and resends only before its next command.
 func TestPush_randomCommandsAreDecidedOnceAcrossFailovers(t *testing.T) {
 	t.Parallel()
 	owner, follower := startTwoReplicas(t)
@@ -109,9 +127,6 @@ func TestPush_randomCommandsAreDecidedOnceAcrossFailovers(t *testing.T) {
 				}
 				client.request, client.isSent, client.isApplied = p.beginCommand(random.IntN(2) == 0, updates...), false, false
 				client.request.Atomic = true
-				if seed%2 == 0 {
-					client.request.Tag = model.NoTag
-				}
 			}
 		}
 	}
@@ -120,7 +135,7 @@ func TestPush_randomCommandsAreDecidedOnceAcrossFailovers(t *testing.T) {
 func TestPush_copyIsRecognizedBeyondTheCachedHistory(t *testing.T) {
 	t.Parallel()
 	owner, follower := startTwoReplicas(t)
-	for index, counts := range []struct{ pushed, before, after int }{{1, maxHistoryLength, 1}, {1, 1, maxHistoryLength}, {3000, 1, 1}} {
+	for index, counts := range []struct{ pushed, before, after int }{{1, largeUpdateCount, largeUpdateCount}, {3000, 1, 1}} {
 		for _, isForwarded := range []bool{false, true} {
 			p, tip := createRewoundRepository(owner, fmt.Sprint("a/", index, "-", isForwarded))
 			other := p.withNewToken()
@@ -241,40 +256,6 @@ func TestPush_isNotAppliedAfterItsCopyWasRejected(t *testing.T) {
 	require.Empty(t, p.sendPush(p.beginCommand(true, request.Updates...)))
 }
 
-// If the last command had sent these updates, the owner would have received the same requests.
-func TestPush_copyIsNotAppliedWhileAnUntaggedCommandOfItsTokenIsPending(t *testing.T) {
-	t.Parallel()
-	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
-	request := shardapi.PushRequest{Updates: newTagUpdates("", 1, tip), IsForwarded: true}
-	p.requestAdvertisement()
-	require.Empty(t, p.sendPush(request))
-	p.withNewToken().requireCommand(invertUpdates(request.Updates)...)
-	p.requestAdvertisement()
-	result := p.sendPush(request)
-	knownbug.ExpectFailure(t, "a proxy's copy of a push is applied if clients share a token", func(t require.TestingT) {
-		require.Contains(t, result, protocol.PossibleCopyReason)
-	})
-}
-
-// In both histories the owner receives the same advertisement calls and the same pushes, so it cannot apply only the repetition.
-func TestPush_copyAndRepetitionAreIdenticalAfterTwoInversionsOfTheTag(t *testing.T) {
-	t.Parallel()
-	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
-	var original shardapi.PushRequest
-	for index, prefix := range []string{"lock", "other"} {
-		request := p.beginCommand(true, newTagUpdates(prefix, 1, tip)...)
-		require.Empty(t, p.sendPush(request))
-		p.withNewToken().requireCommand(invertUpdates(request.Updates)...)
-		if index == 0 {
-			original = request
-		}
-	}
-	repetition := p.beginCommand(true, original.Updates...)
-	require.Equal(t, original, repetition)
-	require.Empty(t, p.sendPush(repetition))
-}
-
-// The owner would have received the same requests from an early dry run, a late command that pushes other, and a copy of original.
 func TestPush_repetitionIsAppliedAfterThePushOfAnEarlierCommandOfItsToken(t *testing.T) {
 	t.Parallel()
 	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
@@ -289,13 +270,9 @@ func TestPush_repetitionIsAppliedAfterThePushOfAnEarlierCommandOfItsToken(t *tes
 		}
 	}
 	repetition := p.beginCommand(true, original.Updates...)
-	require.Equal(t, original, repetition)
-	require.Equal(t, repetition.Tag, other.Tag)
 	require.Empty(t, p.sendPush(other))
-	result := p.sendPush(repetition)
-	knownbug.ExpectFailure(t, "a repeated update gets an unknown outcome if its token pushes another ref meanwhile", func(t require.TestingT) {
-		require.Empty(t, result)
-	})
+	p.requireCopy(original)
+	require.Empty(t, p.sendPush(repetition))
 }
 
 // The owner would have received the same requests from a dry run, a push, and the copy of that push.
@@ -323,7 +300,7 @@ func TestPush_copyKeepsItsAnswerIfItsBatchExceedsTheQuota(t *testing.T) {
 	excessive := newPushCall(target, call.Request.Updates[0].New, 0).Request
 	excessive.Idempotency = &model.Idempotency{Key: [16]byte{2}}
 	batch := newBatch(call.Request, excessive, excessive)
-	l.shard.runBatch(id, batch)
+	l.runWrites(id, batch)
 	require.NoError(t, batch[0].err)
 	require.Contains(t, string(batch[0].response.Result), protocol.PossibleCopyReason)
 	for _, write := range batch[1:] {
@@ -383,71 +360,32 @@ func (c *inlineContext) Done() <-chan struct{} {
 	return c.Context.Done()
 }
 
-// The acknowledgment of its log entry can arrive on the connection of the call.
-func TestAdvertise_doesNotBlockItsConnectionDuringAProposal(t *testing.T) {
-	t.Parallel()
-	c, ctx := newTestCluster(t, []model.NodeID{1}), &inlineContext{Context: t.Context()}
-	var hadEnded atomic.Bool
-	c.stepHook = func(_ stepKind, entry []byte) (runsStep bool, fault error) {
-		if command, err := catalog.DecodeCommand(entry); err == nil && len(command.PushSteps) > 0 {
-			hadEnded.Store(ctx.hasEnded.Load())
-		}
-		return true, nil
-	}
-	n := c.startNode(1)
-	l := n.waitForLeader(1)
-	call := &shardapi.AdvertiseCall{Target: n.createTarget("a/b"), ForPush: true, Client: shardapi.PushClient{IsForwarded: true}}
-	require.NoError(t, l.recordPushAdvertisement(ctx, n.getState(call.Target).ID, call, new(shardapi.AdvertiseResponse)))
-	require.True(t, hadEnded.Load())
-}
-
-// A deposed owner ends its failed call after the log has delivered the next owner's attempt.
-func TestPusherCache_cancelPush_keepsAnAppliedPush(t *testing.T) {
-	cache, updates := newPusherCache(1<<20), []model.RefUpdate{{Name: "refs/land/main"}}
-	failed := &pushOrigin{step: model.PushStep{Repo: model.NewRepoID(1), UpdatesHash: hashUpdates(updates)}}
-	cache.updateRecord(&failed.step, func(record *pusherRecord) { record.putPush(&failed.step).undecidedCount++ })
-	cache.applyStep(&failed.step)
-	cache.cancelPush(failed, false)
-	resent := &pushOrigin{step: failed.step}
-	cache.updateRecord(&failed.step, func(record *pusherRecord) { resent.readRecord(record, &shardapi.PushRequest{Updates: updates}) })
-	require.True(t, resent.hasPrevious)
-}
-
-func TestPush_tagChangesIfTheCachedHistoryLacksTheLastPush(t *testing.T) {
+func TestPush_copyIsNotAppliedAfterADryRunIfTheCachedHistoryLacksItsOriginal(t *testing.T) {
 	t.Parallel()
 	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
 	request, other := p.beginCommand(true, newTagUpdates("", 1, tip)...), p.withNewToken()
 	require.Empty(t, p.sendPush(request))
 	other.requireCommand(invertUpdates(request.Updates)...)
 	for _, prefix := range []string{"first", "second"} {
-		other.requireCommand(newTagUpdates(prefix, maxHistoryLength, tip)...)
+		other.requireCommand(newTagUpdates(prefix, largeUpdateCount, tip)...)
 		p.beginCommand(true)
 		p.requireCopy(request)
 	}
 }
 
-func TestPush_copyOfALargeAtomicPushIsRecognizedWithoutItsRecord(t *testing.T) {
+func TestPush_copyOfALargeAtomicPushIsRecognized(t *testing.T) {
 	t.Parallel()
 	n := startSingleOwner(t)
 	p, tip := createRewoundRepository(n, "a/b")
-	request := shardapi.PushRequest{Updates: newTagUpdates("", maxHistoryLength+1, tip), Atomic: true}
+	request := shardapi.PushRequest{Updates: newTagUpdates("", largeUpdateCount+1, tip), Atomic: true}
 	require.Empty(t, p.sendPush(request))
 	p.withNewToken().requireCommand(invertUpdates(request.Updates[:1])...)
-	n.resends.pushers.records.Purge()
+	n.histories.InvalidateAll()
 	p.requireCopy(request)
 }
 
-// Before cluster version 4, every failover loses the advertisement.
-func TestPushOrigin_readRecord_requiresAllEventsOnlyIfItsAdvertisementWasLogged(t *testing.T) {
-	for isLogged, expectedSeq := range map[bool]uint64{false: 9, true: 0} {
-		origin := &pushOrigin{isLogged: isLogged, requiredSeq: 9}
-		origin.readRecord(&pusherRecord{repository: epochRepository{repo: model.NewRepoID(1)}}, &shardapi.PushRequest{IsForwarded: true})
-		require.Equal(t, expectedSeq, origin.requiredSeq)
-	}
-}
-
-// An event does not name the source commit of a landing, and the record lacks the token's earlier update of main.
-func TestPush_newLandingSucceedsIfItsBranchIsRewoundMeanwhile(t *testing.T) {
+// No event or record shows that the token's earlier update of main was no landing of release 06eae7c.
+func TestPush_firstForwardedLandingSucceedsIfItsBranchIsRewoundMeanwhile(t *testing.T) {
 	t.Parallel()
 	n := startSingleOwner(t)
 	p := gitPusher{n, n.createTarget("a/b")}
@@ -456,34 +394,23 @@ func TestPush_newLandingSucceedsIfItsBranchIsRewoundMeanwhile(t *testing.T) {
 	request := p.newLanding(base)
 	p.withNewToken().requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: tip, New: base})
 	result := p.sendPush(request)
-	knownbug.ExpectFailure(t, "a landing gets an unknown outcome if its branch is rewound meanwhile", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "behind a proxy, the first landing of a token gets an unknown outcome if its branch is rewound meanwhile", func(t require.TestingT) {
 		require.NotContains(t, result, protocol.PossibleCopyReason)
 	})
 }
 
-// The proxy adds no forwarding header, so the catalog has no row for the landing. The purge stands for a restart.
+// The proxy adds no forwarding header. The invalidation stands for a restart.
 func TestPush_unmarkedCopyOfALandingIsNotAppliedAfterARestartAndARewind(t *testing.T) {
 	t.Parallel()
 	n := startSingleOwner(t)
 	p, tip := createRewoundRepository(n, "a/b")
 	request := p.newLanding(tip)
-	request.IsForwarded = false
+	request.MayBeResent = false
 	require.NotContains(t, p.sendPush(request), protocol.PossibleCopyReason)
-	n.resends.pushers.records.Purge()
+	n.histories.InvalidateAll()
 	p.beginCommand(false)
 	p.withNewToken().requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: request.Updates[0].New, New: tip})
 	p.requireCopy(request)
-}
-
-// A rejection of the second push would be false if it were the copy of the first.
-func TestPush_loserAndCopyAreIdenticalWithOneToken(t *testing.T) {
-	t.Parallel()
-	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
-	winner := p.beginCommand(false, newTagUpdates("", 1, tip)...)
-	loser := p.beginCommand(false, winner.Updates...)
-	require.Equal(t, winner, loser)
-	require.Empty(t, p.sendPush(winner))
-	p.requireCopy(winner)
 }
 
 func TestPush_copyOfARepeatedLandingSucceeds(t *testing.T) {
@@ -500,7 +427,7 @@ func TestPush_copyOfARepeatedLandingSucceeds(t *testing.T) {
 	}
 }
 
-// The purge stands for a restart after a checkpoint, which replays no earlier log entry.
+// The invalidation stands for a restart.
 func TestPush_copyDoesNotReachTheNextRepositoryAfterARestart(t *testing.T) {
 	t.Parallel()
 	n := startSingleOwner(t)
@@ -513,7 +440,7 @@ func TestPush_copyDoesNotReachTheNextRepositoryAfterARestart(t *testing.T) {
 		requireCommand(t, n.waitForLeader(1), catalog.Command{Delete: &n.getState(p.target).ID})
 		n.createTarget(p.target.Name)
 		for range 2 {
-			n.resends.pushers.records.Purge()
+			n.histories.InvalidateAll()
 			p.requireCopy(request)
 			p.beginCommand(true)
 			p.requireCopy(request)
@@ -531,13 +458,12 @@ func TestPush_copyDoesNotUseALaterAdvertisementAfterARestart(t *testing.T) {
 	request := p.beginCommand(true, newTagUpdates("", 1, tip)...)
 	require.Empty(t, p.sendPush(request))
 	p.withNewToken().requireCommand(invertUpdates(request.Updates)...)
-	n.resends.pushers.records.Purge()
+	n.histories.InvalidateAll()
 	repetition := p.beginCommand(true, request.Updates...)
 	p.requireCopy(request)
 	require.Empty(t, p.sendPush(repetition))
 }
 
-// The copy consumes the advertisement of another command of its token, and no event names the source of a landing.
 func TestPush_copyOfALandingIsNeitherRejectedNorAppliedAfterARestart(t *testing.T) {
 	t.Parallel()
 	n := startSingleOwner(t)
@@ -545,7 +471,7 @@ func TestPush_copyOfALandingIsNeitherRejectedNorAppliedAfterARestart(t *testing.
 		p, tip := createRewoundRepository(n, "a/"+name)
 		request := p.newLanding(tip)
 		p.sendPush(request)
-		n.resends.pushers.records.Purge()
+		n.histories.InvalidateAll()
 		p.beginCommand(true)
 		if name == "collected" {
 			request.Pack = request.Pack[:len(request.Pack)-1]
@@ -562,7 +488,7 @@ func TestPush_newForwardedPushSucceedsAcrossARestart(t *testing.T) {
 	p, tip := createRewoundRepository(n, "a/b")
 	for _, prefix := range []string{"first", "second"} {
 		request := p.beginCommand(true, newTagUpdates(prefix, 1, tip)...)
-		n.resends.pushers.records.Purge()
+		n.histories.InvalidateAll()
 		require.Empty(t, p.sendPush(request))
 	}
 }
@@ -571,14 +497,70 @@ func TestPush_copyDoesNotUseTheAdvertisementOfARejectedPushAfterAFailover(t *tes
 	t.Parallel()
 	owner, follower := startTwoReplicas(t)
 	p, tip := createRewoundRepository(owner, "a/b")
-	request := shardapi.PushRequest{Updates: newTagUpdates("", 1, tip), IsForwarded: true}
-	p.requestAdvertisement()
+	request := p.beginCommand(true, newTagUpdates("", 1, tip)...)
 	require.Empty(t, p.sendPush(request))
 	p.withNewToken().requireCommand(invertUpdates(request.Updates)...)
-	p.requestAdvertisement()
-	stale := shardapi.PushRequest{Updates: []model.RefUpdate{{Name: "refs/heads/main", New: tip}}, IsForwarded: true}
+	stale := p.beginCommand(true, model.RefUpdate{Name: "refs/heads/main", New: tip})
 	require.Contains(t, p.sendPush(stale), protocol.StaleReason)
 	follower.takeLeadership(owner)
 	p.node = follower
 	p.requireCopy(request)
+}
+
+// The acknowledgments that the actor's load needs can arrive on the connection of the call.
+func TestAdvertise_doesNotBlockItsConnectionWhileItLoadsTheHistory(t *testing.T) {
+	t.Parallel()
+	n, ctx := startSingleOwner(t), &inlineContext{Context: t.Context()}
+	p, _ := createRewoundRepository(n, "a/b")
+	call := &shardapi.AdvertiseCall{Target: p.target, ForPush: true}
+	require.NoError(t, n.waitForLeader(1).stampAdvertisement(ctx, n.getState(p.target).ID, call, new(shardapi.AdvertiseResponse)))
+	require.True(t, ctx.hasEnded.Load())
+}
+
+func TestAdvertise_needsAStampOnlyForATokenThatCanRepeatAPush(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p, tip := createRewoundRepository(n, "a/b")
+	other, l := p.withNewToken(), n.waitForLeader(1)
+	needsStamp := func(p gitPusher) bool { return !p.beginCommand(false).Stamp.IsZero() }
+	lock := newTagUpdates("lock", 1, tip)
+	p.requireCommand(lock...)
+	require.False(t, needsStamp(p))
+	other.requireCommand(invertUpdates(lock)...)
+	getIndex := func() uint64 { return queryCatalog(t, l, (*catalog.Catalog).GetAppliedIndex) }
+	require.True(t, needsStamp(p))
+	require.False(t, needsStamp(other))
+	p.requireCommand(lock...)
+	require.False(t, needsStamp(p))
+	require.True(t, needsStamp(other))
+
+	index := getIndex()
+	for range 20 {
+		p.beginCommand(true)
+	}
+	require.Less(t, getIndex(), index+10, "an advertisement has no log entry, but housekeeping may have some")
+}
+
+// The quota is raised between the rejection of a copy and the arrival of its original.
+func TestPush_isNotAppliedAfterItsCopyExceededTheQuota(t *testing.T) {
+	t.Parallel()
+	owner, follower := startTwoReplicas(t)
+	p := gitPusher{owner, owner.createTarget("a/b")}.withNewToken()
+	setQuota := func(maxBytes int64) {
+		update := &catalog.Update{Repo: p.node.getState(p.target).ID, Settings: model.RepoSettings{MaxBytes: &maxBytes}}
+		requireCommand(t, p.node.waitForLeader(1), catalog.Command{Update: update})
+	}
+	setQuota(1)
+	commit := newPushCall(p.target, object.ID{}, 0).Request
+	original := p.beginCommand(false, commit.Updates...)
+	original.Target, original.Pack, original.FollowsAdvertisement = p.target, commit.Pack, true
+	_, err := owner.waitForLeader(1).commitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: resend(original)})
+	require.Equal(t, status.LimitExceeded, status.GetCode(err))
+	follower.takeLeadership(owner)
+	p.node = follower
+	setQuota(1 << 20)
+	repetition := p.beginCommand(false, commit.Updates...)
+	repetition.Pack = commit.Pack
+	p.requireCopy(original)
+	require.Empty(t, p.sendPush(repetition))
 }

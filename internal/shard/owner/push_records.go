@@ -1,0 +1,138 @@
+package owner
+
+import (
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/pushdedup"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+)
+
+// This file stores each pushdedup.Record as a catalog.PushRecord. An accepted push by a repository token has none,
+// unless it is a landing.
+
+// isRepositoryToken reports whether token is valid for only one repository, so that no later one of its name accepts it.
+func isRepositoryToken(token model.TokenID) bool { return token.Shard() != model.SystemShard }
+
+func (l leader) newPushStep(state *pushdedup.State, target *shardapi.Target) model.PushStep {
+	return model.PushStep{Name: target.Name, Token: state.Token, Epoch: model.GetRecoveryEpoch(l.term), Repo: state.Repo, Seq: state.Seq}
+}
+
+func (l leader) isNameReused(c *catalog.Catalog, repository *model.Repository, target *shardapi.Target) bool {
+	step := model.PushStep{Name: target.Name, Token: target.TokenID, Epoch: model.GetRecoveryEpoch(l.term), Repo: repository.State.ID}
+	return !isRepositoryToken(step.Token) && c.GetPusher(&step).OtherPushExpiresAt != 0
+}
+
+// mayHaveRecords saves most pushes all but one read of the catalog.
+func mayHaveRecords(c *catalog.Catalog, token model.TokenID) bool {
+	return !isRepositoryToken(token) || c.GetPushRecordUsage(token) > 0
+}
+
+func convertRecord(key uint64, row *catalog.PushRecord) pushdedup.Record {
+	return pushdedup.Record{Key: key, FirstSeq: row.FirstSeq, IsRejected: row.IsRejected}
+}
+
+// listRefRecords returns the records that decide on a redirect.
+func listRefRecords(c *catalog.Catalog, state *pushdedup.State) map[uint64]pushdedup.Record {
+	if !mayHaveRecords(c, state.Token) {
+		return nil
+	}
+	records := map[uint64]pushdedup.Record{}
+	if !state.HasRewind { // The records of refs matter only after a rewind.
+		key := pushdedup.NewRedirectRecord().Key
+		if row := c.GetPushRecord(state.Repo, state.Token, key); row != nil {
+			records[key] = convertRecord(key, row)
+		}
+		return records
+	}
+	for key, row := range c.ScanPushRecords(state.Repo, state.Token) {
+		if key >= pushdedup.IdentityKeyStart || len(records) == maxScannedRecords {
+			break
+		}
+		records[key] = convertRecord(key, row)
+	}
+	return records
+}
+
+// listPushRecords returns the records that decide on push, or nil if the token has none at all.
+func listPushRecords(c *catalog.Catalog, state *pushdedup.State, push *pushdedup.Push) map[uint64]pushdedup.Record {
+	if !mayHaveRecords(c, state.Token) {
+		return nil
+	}
+	records := map[uint64]pushdedup.Record{}
+	for _, key := range push.ListKeys() {
+		if row := c.GetPushRecord(state.Repo, state.Token, key); row != nil {
+			records[key] = convertRecord(key, row)
+		}
+	}
+	return records
+}
+
+// addPushSteps adds to command what must be committed with result, the decision of write.
+func (l leader) addPushSteps(command *catalog.Command, write *queuedWrite, result *model.PushResult) {
+	checked := write.checked
+	if checked == nil {
+		return
+	}
+	push, state := &checked.push, &checked.state
+	step := l.newPushStep(state, &write.call.Request.Target)
+	isAccepted := len(pushdedup.ListRejected(push.Updates, result)) < len(push.Updates)
+	if isAccepted && state.IsBesideOldOwners || !isRepositoryToken(state.Token) && (isAccepted || push.MayBeResent) { // The step updates a catalog.Pusher.
+		step.Key, step.FirstSeq = push.ComputeUpdatesKey(), state.Seq
+		command.PushSteps = append(command.PushSteps, step)
+	}
+	l.addRecords(command, step, state.ListRecords(push, result))
+}
+
+// addRecords keeps the FirstSeq of a record that exists. If the catalog is closed, the command fails too.
+func (l leader) addRecords(command *catalog.Command, step model.PushStep, records []pushdedup.Record) {
+	if len(records) == 0 {
+		return
+	}
+	_ = l.replica.ViewCatalog(func(c *catalog.Catalog) error {
+		for _, record := range records {
+			step.Key, step.FirstSeq, step.IsRejected = record.Key, record.FirstSeq, record.IsRejected
+			if row := c.GetPushRecord(step.Repo, step.Token, step.Key); row != nil {
+				step.FirstSeq = min(step.FirstSeq, row.FirstSeq)
+			}
+			command.PushRecords = append(command.PushRecords, len(command.PushSteps))
+			command.PushSteps = append(command.PushSteps, step)
+		}
+		return nil
+	})
+}
+
+func (l leader) newRedirectCommand(write *queuedWrite) *catalog.Command {
+	command := new(catalog.Command)
+	l.addRecords(command, l.newPushStep(&write.checked.state, &write.call.Request.Target), []pushdedup.Record{pushdedup.NewRedirectRecord()})
+	return command
+}
+
+// logPushSteps commits the steps of command if it has a record. They change no ref, so no error is status.OutcomeUnknown.
+func (l leader) logPushSteps(command *catalog.Command) error {
+	if len(command.PushRecords) == 0 {
+		return nil
+	}
+	_, err := l.propose(&catalog.Command{PushSteps: command.PushSteps, PushRecords: command.PushRecords})
+	if status.GetCode(err) == status.OutcomeUnknown {
+		return status.Errorf(status.Unavailable, "log the records of a push: %v", err)
+	}
+	return err
+}
+
+// logRejection returns batchErr, the error of batch, once the records that it needs are committed.
+func (l leader) logRejection(batch []*queuedWrite, batchErr error) error {
+	if !isRejection(batchErr) || len(batch) > 1 && status.GetCode(batchErr) == status.LimitExceeded { // The queue repeats each of these.
+		return batchErr
+	}
+	command := new(catalog.Command)
+	for _, write := range batch {
+		if !write.isAnswered {
+			l.addPushSteps(command, write, &model.PushResult{UnpackError: batchErr.Error()})
+		}
+	}
+	if err := l.logPushSteps(command); err != nil {
+		return err
+	}
+	return batchErr
+}
