@@ -33,7 +33,7 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		call.request.Connection = httpserver.GetConnectionState[smarthttp.Connection](writer)
 	}
 	if operation == smarthttp.AdvertisePush {
-		call.request.PathPrefix = s.getPublicPathPrefix(request)
+		call.request.RedirectBase = s.getRedirectBase(request)
 	}
 	call.request.ClassifyPush()
 	call.request.IsAdmitted, call.request.Body = httpserver.WasAdmitted(writer), openBody(&call.timeline, writer, request)
@@ -63,8 +63,12 @@ func parseGitHead(request *http.Request, operation smarthttp.Operation, name str
 	return parsed
 }
 
-// getPublicPathPrefix returns the path of the URL by which the client reached the cluster.
-func (s *Server) getPublicPathPrefix(request *http.Request) string {
+// getRedirectBase returns the path of the URL by which the client reached the cluster. With only a path, the client keeps its
+// scheme, credentials and connection, whatever a proxy reports. JGit 4 accepts only a whole URL, and refuses to leave HTTPS.
+func (s *Server) getRedirectBase(request *http.Request) string {
+	if strings.HasPrefix(getField(request.Header, "User-Agent"), "JGit/") {
+		return s.getBaseURL(request)
+	}
 	if s.config.PublicURL == "" {
 		return getPathPrefix(request)
 	}

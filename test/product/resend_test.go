@@ -112,7 +112,7 @@ func TestPush_withLostResponseIsAppliedOnceAndNeverReportedAsRejected(t *testing
 	}
 }
 
-// The marker shows that a push was advertised before the first rewind of its repository.
+// These pushes have no stamp, because no repetition was possible when they began.
 func TestPush_beforeFirstRewindIsAppliedOnceWhateverItsTokenDoesMeanwhile(t *testing.T) {
 	node := startFixture(t).Nodes[0]
 	workTree := testcluster.NewWorkTree(t)

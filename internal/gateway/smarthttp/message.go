@@ -25,8 +25,8 @@ type Request struct {
 	AcceptsPushResult bool
 	// Stamp is that of Path, if it has one.
 	Stamp model.PushStamp
-	// PathPrefix is what a proxy has removed from the start of Path. It is set for a push advertisement.
-	PathPrefix string
+	// RedirectBase precedes the repository's path in a redirect. It is set for a push advertisement.
+	RedirectBase string
 	// Connection is that of a push or push advertisement. It is nil if the server keeps no state for it.
 	Connection *Connection
 	// IsAdmitted is set if the request has passed admission.Controller.CheckCapacity.

@@ -62,9 +62,8 @@ func FindStamp(path string) model.PushStamp {
 	return stamp
 }
 
-// redirectToStamp names no host, so that the client keeps its credentials and its connection.
 func (e *exchange) redirectToStamp(stamp model.PushStamp) {
-	location := e.request.PathPrefix + "/" + e.request.Name + ".git" + stampPrefix + stamp.String() + "/info/refs?service=" + protocol.ReceivePackService
+	location := e.request.RedirectBase + "/" + e.request.Name + ".git" + stampPrefix + stamp.String() + "/info/refs?service=" + protocol.ReceivePackService
 	e.response.Begin(Header{StatusCode: http.StatusFound, ContentType: "text/plain", Fields: []Field{{"Location", location}}})
 }
 

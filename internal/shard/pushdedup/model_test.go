@@ -40,7 +40,7 @@ type modelRepository struct {
 	hasRewind bool
 	// expiredSeq is the last effect whose event is gone.
 	expiredSeq uint64
-	// isOverQuota rejects every push.
+	// isOverQuota rejects every push that is not stale.
 	isOverQuota bool
 	// isAtRecordLimit applies to every token.
 	isAtRecordLimit bool
@@ -93,9 +93,6 @@ func resend(push Push) Push {
 
 // evaluatePush accepts all updates or none. A landing fast-forwards its branch, or leaves one that has its commit.
 func (r *modelRepository) evaluatePush(push *Push) (changes []model.RefUpdate, result model.PushResult) {
-	if r.isOverQuota {
-		return nil, model.PushResult{UnpackError: "quota exceeded"}
-	}
 	for index, update := range push.Updates {
 		if protocol.IsLanding(update) {
 			update.Name = protocol.ResolveLandingBranch(update, "")
@@ -109,6 +106,9 @@ func (r *modelRepository) evaluatePush(push *Push) (changes []model.RefUpdate, r
 			return nil, result
 		}
 		changes = append(changes, update)
+	}
+	if r.isOverQuota {
+		return nil, model.PushResult{UnpackError: "quota exceeded"}
 	}
 	return changes, result
 }

@@ -1,0 +1,54 @@
+package product
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/test/testcluster"
+)
+
+func TestPush_usesOneConnectionAndIsRedirectedOnlyIfItsTokenCanRepeatAPush(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	created, workTree := node.CreateRepository("team/app"), testcluster.NewWorkTree(t)
+	admin, remote := node.GetRemote(created.Name), node.WithToken(created.Token).GetRemote(created.Name)
+	requirePush := func(isRedirected bool, arguments ...string) {
+		t.Helper()
+		trace := workTree.TraceGit(append([]string{"push"}, arguments...)...)
+		require.Equal(t, 1, strings.Count(trace, "Trying "), trace)
+		require.Equal(t, isRedirected, strings.Contains(trace, "302 Found"), trace)
+	}
+	workTree.CommitFile("a", nil)
+	requirePush(false, remote, "main", "main:topic")
+	workTree.RunGit("commit", "--amend", "--message=Amend the commit")
+	requirePush(false, "--force", remote, "main")
+	requirePush(false, remote, ":topic")
+	requirePush(false, admin, "main:other")
+
+	_, err := workTree.TryGit("-c", "http.followRedirects=false", "push", remote, "main:topic")
+	require.ErrorContains(t, err, "302")
+	workTree.CommitFile("large", testcluster.GenerateBytes(1, 2<<20))
+	requirePush(true, remote, "main:topic")
+	requirePush(false, remote, "main")
+}
+
+func TestPush_isRedirectedWithinThePrefixOfItsProxy(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	target, err := url.Parse(node.URL)
+	require.NoError(t, err)
+	proxy := httptest.NewServer(http.StripPrefix("/git", &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.SetURL(target)
+		request.Out.Header.Set("X-Forwarded-Prefix", "/git")
+	}}))
+	defer proxy.Close()
+	created, workTree := node.CreateRepository("team/app"), testcluster.NewWorkTree(t)
+	workTree.CommitFile("a", nil)
+	for _, refspec := range []string{"main:lock", ":lock", "main:lock"} {
+		workTree.RunGit("-c", "http.extraHeader=Authorization: Bearer "+created.Token, "push", proxy.URL+"/git/team/app.git", refspec)
+	}
+}
