@@ -1,5 +1,7 @@
 # A conflicting landing got 504 in a rolling restart
 
+Superseded by [push stamps](../design/push-stamps.md).
+
 - **Found by** an independent model-run review of [an earlier fix](resent-landing-without-event.md), which caused it.
 - **Symptom:** Behind haproxy, 7 of 38,334 conflicting landings got an unknown outcome in 23 restarts.
 - **Cause:** The row of the rejection committed, but the old owner could not know that. The gateway repeated the call, and the new owner took it for a proxy's copy.

@@ -1,5 +1,7 @@
 # JGit resends a push whose response was lost
 
+Superseded by [push stamps](../design/push-stamps.md).
+
 - **Found by** an independent model-run test of clients, with JGit 4.11.9 and a `Bearer` header.
 - **Symptom:** Without any proxy, an applied push was reported as forbidden after `read_only` was set. Another was applied again after a rewind and a finished push of its token.
 - **Cause:** Java's HTTP client repeats the POST on a new connection. `DetectProxy` assumed that only a proxy does.

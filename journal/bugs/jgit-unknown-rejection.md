@@ -1,5 +1,7 @@
 # JGit gets an unknown outcome for an exceeded quota
 
+Superseded by [push stamps](../design/push-stamps.md).
+
 - **Found by** an independent model-run test of clients, with JGit 4.11.9 and Basic credentials.
 - **Symptom:** Without a proxy or a fault, a push of 500 KB beyond the quota gets "an earlier copy may have been applied; this copy failed: quota exceeded". Pushes of 100 KB and 3 MB get a definite rejection.
 - **Cause:** JGit [counts as a proxy](jgit-resends-push.md). A spooled pack fails before the owner searches for its original, so `checkReport` cannot exclude an applied copy.

@@ -1,5 +1,7 @@
 # One token could store any number of landing rows
 
+Superseded by [push stamps](../design/push-stamps.md).
+
 - **Found by** an independent model-run review of the [rows for landings without an event](resent-landing-without-event.md). No release has these rows.
 - **Symptom:** On three nodes, the token of a repository with a `max_bytes` of 1 MiB sent 150,000 distinct rejected landings in 186 s, and none met a limit. The catalog directory grew to 11 MB, while the repository stayed at 439 bytes.
 - **Cause:** Each such landing adds a row to table `L` for a day, and nothing counted these rows.

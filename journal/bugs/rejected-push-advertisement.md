@@ -1,5 +1,7 @@
 # A rejected push let a copy apply after a change of owner
 
+Superseded by [push stamps](../design/push-stamps.md).
+
 - **Found by** an independent model-run test of resent requests.
 - **Symptom:** A push was undone, the client's next push was rejected, and the owner changed. A proxy's copy of the first push was then applied.
 - **Cause:** The log had the second advertisement, but only an applied push logged its consumption. The next owner gave it to the copy.

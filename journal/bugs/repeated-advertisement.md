@@ -1,5 +1,7 @@
 # One advertisement was recorded twice, and admitted a copy
 
+Superseded by [push stamps](../design/push-stamps.md).
+
 - **Found by** an independent model-run test of client histories.
 - **Symptom:** A push was undone, and all later pushes of its token finished. A follower had paused during one of their advertisements. A proxy's copy of the first push was then applied.
 - **Cause:** The gateway repeats a read after a late [term report](../design/term-reports.md), and also if it lacks a [ref run](../design/ref-runs.md). The owner records an advertisement for each call, and the copy consumed the spare one.

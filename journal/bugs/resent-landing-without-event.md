@@ -1,5 +1,7 @@
 # The copy of a landing without a ref event undid a rewind
 
+Superseded by [push stamps](../design/push-stamps.md).
+
 - **Found by** an independent model-run test of resent landings.
 - **Symptom:** A landing leaves its branch unchanged, because the branch has the commit or because of a conflict. The owner restarts or changes, the branch is rewound, and a proxy resends the POST. The copy landed.
   A second such test needed no restart: the copy of a conflicting landing had no forwarding header, or 1,024 pushes of the token had displaced the original.

@@ -1,5 +1,7 @@
 # A proxy's copy was applied after a restart of the owner
 
+Superseded by [push stamps](../design/push-stamps.md).
+
 An independent model-run test restarted the owner after a checkpoint, which lost the [record of a token's pushes](resent-push-applied-twice.md).
 Another saw the last row once under random faults, and the search for its cause found the third.
 

@@ -1,5 +1,7 @@
 # Resent pushes were applied twice
 
+Superseded by [push stamps](../design/push-stamps.md).
+
 Independent model-run tests of client histories, of recovery and of the documented exceptions lost the response to a push, undid the push
 with another client, and saw its copy delete or recreate an acknowledged branch.
 

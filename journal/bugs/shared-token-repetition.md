@@ -1,5 +1,7 @@
 # A repeated ref update gets an unknown outcome beside another push of its token
 
+Superseded by [push stamps](../design/push-stamps.md).
+
 **Open. Found by** an independent model-run test of the clients, in 10 of 3,322 pushes of agents that shared a token behind haproxy or nginx, and in none of 1,812 direct ones. 5c1499f does the same.
 
 **Symptom:** A client creates and deletes its branch twice, or once with SHA-256, and creates it again. The last push gets "an earlier copy may have been applied". It is not applied.

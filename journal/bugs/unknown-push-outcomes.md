@@ -1,5 +1,7 @@
 # Pushes got a false or unknown outcome
 
+Superseded by [push stamps](../design/push-stamps.md).
+
 Independent model-run tests of client histories and of the documented exceptions found the first four. The fault harness had tolerated the second.
 
 | Sequence | Cause | Fix | Test in `shard/owner` |

@@ -1,5 +1,7 @@
 # Resent pushes
 
+Superseded by [push stamps](push-stamps.md).
+
 This file describes release 5c1499f. [Resent pushes that were applied twice](../bugs/resent-push-applied-twice.md) has the present design.
 
 ## Problem

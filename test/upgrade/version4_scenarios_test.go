@@ -43,7 +43,7 @@ func writeChargedRecords(d *dataSet, namespace string) {
 	input.ExpectedParent = target.RunGit("rev-parse", "main")
 	d.recordResponse(http.StatusCreated, request{method: http.MethodPost, path: "/v1/repos/" + target.Name + "/commits", token: target.Token, idempotencyKey: "commit", body: input})
 	target.RunGit("pull", "--ff-only", remote, "main")
-	for _, refspec := range []string{"main:temporary", ":temporary", "main:temporary", ":temporary"} {
+	for _, refspec := range []string{"main:first", ":first", "main:second", ":second"} {
 		target.RunGit("push", remote, refspec)
 	}
 }

@@ -1,0 +1,82 @@
+# Push stamps: an exact identity for a push that could be repeated
+
+## Problem
+
+The POST of a push has no request id, so its copy equals a deliberate repetition. Release 06eae7c guessed which advertisement a POST
+followed, from two echoed capabilities, the `User-Agent`, a cache of each token's commands and a log entry for each forwarded
+advertisement. [One history could not be decided](../bugs/resent-push-applied-twice.md#what-cannot-be-decided): real git behind a resending
+proxy recreated a deleted branch, and exited with 0. Every push also paid a second TLS handshake, so that git itself would not resend.
+
+## Invariant
+
+At most one transmission of a push changes a ref, and none does after the rejection of another was reported.
+
+1. The advertisement is redirected to `NAME.git/~REPO-SEQ-NONCE/` if its token could repeat a push.
+2. A push is refused if its token has made the same update after SEQ, or if those events have expired. No stamp means SEQ 0.
+
+Both transmissions have one stamp, which precedes the event of the first to be applied. Safety needs only rule 2, so a wrong decision
+in rule 1 costs an unknown outcome and nothing else. Until a repository's first rewind, no ref returns to an earlier value, and neither rule
+reads an event. That is the main job. After it, the owner indexes the events once for each term, and each check is a few map lookups.
+
+Three decisions have no event. They get a catalog row for a day, in the entry of their batch or before their answer:
+
+| Decision | Why it matters | Row |
+| --- | --- | --- |
+| A landing | No event names its source, and one that changes nothing has no event | Its updates and stamp. A copy is refused once the branch was rewound |
+| The rejection of a POST that may be resent | The original may still wait in a paused gateway | Its updates and stamp. Later transmissions can only be rejected |
+| A push by a namespace token or the admin token | The name can pass to a new repository | One for the token and name. The token then needs a stamp with the new id |
+
+The rows reuse tables `L` and `P` with their keys, so cluster version 4 can write them, and owners of 06eae7c honor them.
+
+| What else touches this state | Effect |
+| --- | --- |
+| Expiry of events | A push whose stamp is older is refused. From 9,000 effects, every push to a rewound repository is redirected |
+| Failover, restart, eviction | The index is rebuilt from the events. The rows are replicated |
+| Compaction, collection, flattening | They keep the events. A copy whose pack no longer unpacks is found by its event or row |
+| Fork, restore from a backup | A new id, which no earlier stamp has |
+| Forced recovery | A stamp above the sequence number is refused |
+| A batch | A push whose check depends on an earlier write of the batch waits for the next one |
+
+## Clients
+
+Each pushed through a TCP proxy that lost the response, after another token had undone the push. Each then repeated the push.
+
+| Client | Copy applied | Repetition |
+| --- | --- | --- |
+| git 2.39.5 and 2.56.0, go-git, libgit2, dulwich | No | Applied |
+| JGit 4.11.9 | No | Applied, but only if `Location` is a whole URL |
+| isomorphic-git 1.47.2 | No | Unknown outcome: it posts to the first URL. New updates succeed |
+
+`Location` is only a path for every other client. Behind a TLS proxy that sends no header, a whole URL would name `http://`.
+That one `User-Agent` test selects a spelling, and no safety rule depends on it.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Redirect only within ten minutes of the rewind | It applies a later copy, which 06eae7c refuses, and it needs a clock. Not built |
+| Refuse every late repetition once, and redirect the next command | Safe, but an hourly lock would fail each time. Kept only as the fallback for a missed redirect |
+| Redirect every push after a repository's first rewind | Exact without an index, but an amended commit would end `http.followRedirects=false` for every token |
+| A catalog row for each push | No limit of history, but a row in the main job, and cluster version 4 would need the events anyway |
+| Trust the advertisement that precedes a POST on its connection | A proxy that pools connections could lend it to a copy. It only bounds the history that must be retained |
+| Keep a hash of each expired event in the repository's database | It would end the redirect of every push in old repositories. It changes the database's format, and is the next step if that redirect matters |
+
+## Wrong guesses
+
+- One row for each token and branch seemed enough for landings. It gave an unknown outcome to concurrent landings of one token beside rewinds,
+  which 06eae7c accepts. So each landing has a row. At a token's limit of rows, one row for all its landings replaces them, and the refusal at that limit is gone.
+- The model test found that 06eae7c hashes a creation and its deletion alike, because a zero id has no bytes. A rejected creation then blocked the deletion.
+- The copy of a landing whose pack failed was unknown only once: the record of that failure made the next copy look rejected.
+
+## Beside 06eae7c
+
+Its owners ignore stamps, and decide by their own records of advertisements. At cluster version 4, an upgraded gateway therefore ends the
+connection, offers the marker, and sends a tag that matches no advertisement. Those owners then refuse every repetition. They also refuse every
+push to a rewound repository whose events have begun to expire, until that owner is upgraded. Echoing the real tag would avoid this, but keeps the guessing.
+An upgraded owner redirects only a push that may fail anyway, because an old gateway answers a stamped URL with 400.
+
+## Tests
+
+`pushdedup.TestRule_randomTransmissionsAreAppliedAtMostOnce` delivers the transmissions of 1,500 histories in any order, with failovers, expired events,
+quotas, reused names and clients that ignore the redirect. `TestClients_repeatAnUndonePushButNeverApplyItsCopy` runs the clients, and
+`TestScenarios_copyOfAnUndonePushIsNeverApplied` resends through each node at each step of an upgrade.
