@@ -141,6 +141,7 @@ func (p *deadlineProbe) startDeadlines(gateway *testcluster.Node) {
 	p.call(gateway, "valid", http.MethodPost, "/v1/tokens", request, &p.validToken)
 	p.call(p.pickRunningNode(gateway), "revoked", http.MethodPost, "/v1/tokens", request, &p.revokedToken)
 	p.call(gateway, "revoke", http.MethodDelete, "/v1/tokens/"+p.revokedToken.ID, nil, nil)
+	p.checkFeed(gateway) // The retention of an event begins when it reaches the feed.
 }
 
 func (h *harness) pickRunningNode(excluded *testcluster.Node) *testcluster.Node {

@@ -123,6 +123,8 @@ type BeginResponse struct {
 	// Import is nil if there is nothing to copy. Versions then locates BeginCall.SharedVersions.
 	Import   *model.ImportID
 	Versions []model.VersionMapping
+	// Time is the cluster's time in Unix milliseconds, if Import is set. Release 06eae7c omits it.
+	Time int64
 }
 
 // StepCall adds one effect to an import. A repetition succeeds and changes nothing.

@@ -221,9 +221,9 @@ func (z *BeginCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BeginResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Holder"
-	o = append(o, 0x83, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
+	o = append(o, 0x84, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
 	if z.Holder == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -254,6 +254,9 @@ func (z *BeginResponse) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Time"
+	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -328,6 +331,12 @@ func (z *BeginResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Time":
+			z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -358,6 +367,7 @@ func (z *BeginResponse) Msgsize() (s int) {
 	for za0001 := range z.Versions {
 		s += z.Versions[za0001].Msgsize()
 	}
+	s += 5 + msgp.Int64Size
 	return
 }
 

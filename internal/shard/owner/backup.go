@@ -103,6 +103,10 @@ func (l leader) beginImport(ctx context.Context, call *backupapi.BeginCall) (*ba
 	if err := l.service.config.Disk.CheckOwnerSpace(diskspace.MinForWrites); err != nil {
 		return nil, err
 	}
+	now, err := l.readClock()
+	if err != nil {
+		return nil, err
+	}
 	command := &catalog.Import{ID: model.ImportID{Key: call.Key, Nonce: rand.Uint64()}, ReleasesKey: true, Begins: true}
 	if retained != nil && l.canReadVersions(ctx, retained) {
 		command.ID.Repo, command.Pins, command.Finishes = retained[0].Restored.Repo, retained, true
@@ -111,13 +115,9 @@ func (l leader) beginImport(ctx context.Context, call *backupapi.BeginCall) (*ba
 		command.ID.Repo = model.NewRepoID(l.shard.id)
 		command.Create = &model.Repository{State: model.RepoState{ID: command.ID.Repo}, Name: call.Name, Phase: model.Importing}
 		if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
-			now, err := l.readClock()
-			if err != nil {
-				return nil, err
-			}
 			command.Create.CopiedTargets = &model.TargetList{RestoredAt: now.Latest}
 		}
-		response.Import = &command.ID
+		response.Import, response.Time = &command.ID, now.Latest
 	}
 	_, err = l.propose(&catalog.Command{Import: command})
 	return response, err

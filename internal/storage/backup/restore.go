@@ -301,7 +301,7 @@ func (r *restoration) importRepository(ctx context.Context, call *backupapi.Begi
 		published = nil
 	}
 	if begun.Import != nil {
-		if versions, err = r.importLayers(ctx, *begun.Import, call.SharedVersions, source, published, copySources); err != nil {
+		if versions, err = r.importLayers(ctx, begun, call.SharedVersions, source, published, copySources); err != nil {
 			return id, err
 		}
 		id = begun.Import.Repo
@@ -355,7 +355,10 @@ func (r *restoration) translateRecord(ctx context.Context, record model.Reposito
 
 // importLayers sends the shared versions and then, unless published is nil, the current one, and finishes the import.
 // published is the result of translateRecord for record.
-func (r *restoration) importLayers(ctx context.Context, id model.ImportID, shared []model.Snapshot, record, published *model.Repository, copySources []model.CopySource) (versions []model.VersionMapping, err error) {
+func (r *restoration) importLayers(ctx context.Context, begun *backupapi.BeginResponse, shared []model.Snapshot, record, published *model.Repository, copySources []model.CopySource) (versions []model.VersionMapping, err error) {
+	id, start := *begun.Import, time.Now()
+	// The clock of this machine may be wrong, and the cluster's decides when the repository expires.
+	getClusterTime := func() int64 { return cmp.Or(begun.Time, start.UnixMilli()) + time.Since(start).Milliseconds() }
 	importer := &layerImporter{restoration: r, id: id, current: model.Snapshot{Repo: id.Repo}}
 	for _, source := range shared {
 		if err := importer.importVersion(ctx, source, true); err != nil {
@@ -377,10 +380,10 @@ func (r *restoration) importLayers(ctx context.Context, id model.ImportID, share
 		if call.PinsVersionZero, err = r.plan.mayRetainCollectedObjects(record); err != nil {
 			return nil, err
 		}
-		isExpired = published.ExpiresAt != 0 && published.ExpiresAt <= time.Now().UnixMilli()
+		isExpired = published.ExpiresAt != 0 && published.ExpiresAt <= getClusterTime()
 	}
 	if isExpired {
-		published.ExpiresAt = time.Now().Add(expiredLifetime).UnixMilli()
+		published.ExpiresAt = getClusterTime() + expiredLifetime.Milliseconds()
 	}
 	_, checkErr := callWithRetries(ctx, r.cluster, backupapi.FinishOperation, call)
 	// The ref may have been broken before the backup, and the other refs may exist nowhere else.
