@@ -47,6 +47,9 @@ and the range narrows to those. If one has no estimate, because it has just star
 The change needs no cluster version: entries keep their form, and the call that reads a wall clock is that of earlier releases.
 An owner of an earlier release still starts deadlines from its own clock.
 
+My first version forgot that a fenced node refuses calls but still votes. A new leader whose only peer was fenced would have refused every write,
+so such a node answers the two calls of the clock.
+
 ## Limits
 
 A suspension that stops both clocks leaves no local trace. A leader has lost its term by then, and samples again. A gateway does not notice before its next sample,
@@ -56,4 +59,5 @@ so for up to about 7 s it judges and mints tokens by the time at which it was su
 
 The fault harness steps the clock of a real node and its workers by 2 and by 800 days under load. It redirects `clock_gettime` in those processes, so
 it also reaches code that calls `time.Now` directly. A failpoint in the clock package would have missed exactly the bugs above.
-The simulation runs `EstimateOffset` and the catalog. Its planted bug, the leader's own clock, breaks each of the four promises.
+Against the code before this change, the harness reports the repeated commit, the collected commit, the emptied feed and the revived token. It missed the feed at first,
+because events reach a feed later than the probe waited. The simulation runs `EstimateOffset` and the catalog. Its planted bug, the leader's own clock, breaks each of the four promises.

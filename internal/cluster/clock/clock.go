@@ -73,15 +73,10 @@ type localTime struct {
 // Its isMember is false until the node has joined a cluster.
 func New(network *transport.Network, listPeers func() (peers []model.NodeID, isMember bool)) *Clock {
 	c := &Clock{network: network, listPeers: listPeers}
-	readWallClockMethod.Handle(network.Mux(), func(context.Context, *empty) (*unixMilliseconds, error) {
-		return new(unixMilliseconds(c.readLocalTime().wall)), nil
-	})
-	readEstimateMethod.Handle(network.Mux(), func(context.Context, *empty) (*Range, error) {
-		if c.estimate.Load() == nil {
-			return nil, errNoPeer
-		}
+	readWallClockMethod.HandleDespiteFault(network.Mux(), func(*empty) *unixMilliseconds { return new(unixMilliseconds(c.readLocalTime().wall)) })
+	readEstimateMethod.HandleDespiteFault(network.Mux(), func(*empty) *Range {
 		now, _ := c.GetEstimate()
-		return &now, nil
+		return &now
 	})
 	return c
 }

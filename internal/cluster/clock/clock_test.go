@@ -150,3 +150,11 @@ func TestEstimateOffset_containsTheTrueTimeWithOneWrongNode(t *testing.T) {
 		require.True(t, timeError.IsPrecise() || nodeCount == 2 && (!isRemembered || previousErrors[wrongIndex] != 0))
 	}
 }
+
+// A faulty node still votes, so it can be the only peer of a new leader.
+func TestClock_isAnsweredByAFaultyPeer(t *testing.T) {
+	t.Parallel()
+	clocks := startClocks(t, 2, 3)
+	clocks[1].network.SetFault("the workers hang")
+	sampleBounds(t, clocks[0])
+}

@@ -6,7 +6,7 @@ import "gitfleet/internal/cluster/transport"
 
 var (
 	readWallClockMethod = transport.NewMethod[empty, unixMilliseconds](114).WithTimeout(sampleTimeout)
-	// readEstimateMethod fails on a node that has no estimate, or whose release lacks the method.
+	// readEstimateMethod returns the zero Range from a node that has no estimate. Release 06eae7c lacks the method.
 	readEstimateMethod = transport.NewMethod[empty, Range](248).WithTimeout(stragglerTimeout)
 )
 

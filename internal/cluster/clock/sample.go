@@ -124,8 +124,8 @@ func (s *sample) readPreviousOffsets(ctx context.Context) []Range {
 	}
 	remote, err := s.measureOffset(func() (Range, error) {
 		now, err := readEstimateMethod.Call(ctx, s.clock.network.Peer(s.lastPeer), &empty{})
-		if err != nil {
-			return Range{}, err
+		if err != nil || *now == (Range{}) {
+			return Range{}, errNoPeer
 		}
 		return *now, nil
 	})

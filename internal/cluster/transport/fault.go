@@ -33,6 +33,14 @@ func (n *Network) SetFault(fault string) {
 	}
 }
 
+// HandleDespiteFault is HandleInline for a method that a faulty node still serves, because that node still votes.
+func (m Method[Request, Response]) HandleDespiteFault(mux *Mux, handle func(*Request) *Response) {
+	m.HandleInline(mux, handle)
+	registered := *mux.handlers[m.id].Load()
+	registered.ignoresFault = true
+	mux.handlers[m.id].Store(&registered)
+}
+
 // GetFault returns the error with which the node refuses calls, or nil.
 func (n *Network) GetFault() error { return n.mux.getRefusal() }
 

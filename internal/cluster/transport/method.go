@@ -90,6 +90,8 @@ type handler struct {
 	newRequest func() message
 	run        func(context.Context, message) (message, error)
 	isInline   bool
+	// ignoresFault is set by HandleDespiteFault.
+	ignoresFault bool
 }
 
 // Mux maps method ids to handlers. Handlers may be added while it serves calls.
@@ -104,10 +106,11 @@ type Mux struct {
 func NewMux() *Mux { return &Mux{} }
 
 func (m *Mux) findHandler(methodID uint8) (*handler, error) {
-	if err := m.getRefusal(); err != nil {
+	found := m.handlers[methodID].Load()
+	if err := m.getRefusal(); err != nil && (found == nil || !found.ignoresFault) {
 		return nil, err
 	}
-	if found := m.handlers[methodID].Load(); found != nil {
+	if found != nil {
 		return found, nil
 	}
 	return nil, status.Errorf(status.Unavailable, "method %d has no handler", methodID)
