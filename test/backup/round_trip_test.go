@@ -50,7 +50,9 @@ func (f *fixture) createFamily() (created family) {
 	f.forkRepository("team/baseline", api.ForkRequest{Name: "run/with-secret"})
 	tree.RunGit("reset", "--hard", "HEAD^")
 	tree.RunGit("push", "--force", f.getRemote("team/baseline"), "main", ":removed")
-	require.Equal(f.t, 1, f.pruneNow("team/baseline").RetainingForks)
+	pruned := f.pruneNow("team/baseline")
+	require.Equal(f.t, []string{"run/with-secret"}, pruned.RetainingForkNames)
+	require.Equal(f.t, 3, pruned.RetainingForks, "the two forks with kept tags have packs of their own")
 
 	// The chain is restricted twice, gets flattened, and keeps only its last two repositories.
 	tree.RunGit("reset", "--hard", created.oldCommit)
