@@ -15,6 +15,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/test/testcluster"
 )
 
@@ -30,7 +31,7 @@ func findClientInstallation(t *testing.T) string {
 	installation, err := filepath.Abs("../bin/clients")
 	require.NoError(t, err)
 	if _, err := os.Stat(installation); err != nil {
-		t.Skip("run .ci/install-clients first")
+		prerequisite.ReportMissing(t, err)
 	}
 	return installation
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/test/lossyproxy"
 	"gitfleet/test/testcluster"
 )
@@ -22,9 +23,9 @@ func (c gitClient) tryPush(t *testing.T, remote string) (output string, err erro
 	arguments := c.buildCommand("push", remote)
 	if c.name == "jgit" {
 		if _, err := os.Stat("/usr/share/java/org.eclipse.jgit.jar"); err != nil {
-			t.Skip("install libjgit-java and a JDK first")
+			prerequisite.ReportMissing(t, err)
 		}
-		arguments = []string{"java", "-XX:TieredStopAtLevel=1", "-cp", jgitClassPath, "clients/JGitClient.java", "push", remote, c.Directory}
+		arguments = []string{prerequisite.RequireProgram(t, "java"), "-XX:TieredStopAtLevel=1", "-cp", jgitClassPath, "clients/JGitClient.java", "push", remote, c.Directory}
 	}
 	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 	command.Env = gittest.BuildEnvironment("NODE_PATH=" + c.installation + "/node_modules")

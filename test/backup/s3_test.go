@@ -2,9 +2,7 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/storage/backup"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/test/testcluster"
 )
 
@@ -23,9 +22,8 @@ const s3Identities = `{"identities": [{"name": "test", "credentials": [{"accessK
 func startS3Server(t *testing.T) []string {
 	program, err := filepath.Abs("../../bin/seaweedfs/bin/weed")
 	require.NoError(t, err)
-	if _, err := os.Stat(program); errors.Is(err, fs.ErrNotExist) {
-		t.Skip("run .ci/install-s3-server first")
-	}
+	prerequisite.RequireProgram(t, program)
+	prerequisite.RequireProgram(t, "curl")
 	port := testcluster.ReservePorts(t)
 	command := exec.CommandContext(t.Context(), program, "-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-master.peers=none", "-master.telemetry=false",
 		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=1MiB", "-filer.localSocket=filer.sock",

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/test/testcluster"
 )
 
@@ -22,7 +23,7 @@ func TestDamagedInodes_areSetAsideAtStart(t *testing.T) {
 
 	// strace matches the argument of a call, and os.RemoveAll passes base names.
 	const damagedName = "damaged-inode"
-	strace := []string{"strace", "-D", "-f", "--seccomp-bpf", "-qq", "--output=" + os.DevNull, "--trace=openat,newfstatat,unlinkat", "--inject=openat,newfstatat,unlinkat:error=EBADMSG", "--trace-path=" + damagedName}
+	strace := []string{prerequisite.RequireProgram(t, "strace"), "-D", "-f", "--seccomp-bpf", "-qq", "--output=" + os.DevNull, "--trace=openat,newfstatat,unlinkat", "--inject=openat,newfstatat,unlinkat:error=EBADMSG", "--trace-path=" + damagedName}
 	parents := []string{"blobs", "repos", "cache/files", "spill"}
 	for _, parent := range parents {
 		require.NoError(t, os.MkdirAll(filepath.Join(node.DataDirectory, parent, damagedName), 0o700))

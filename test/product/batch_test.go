@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/test/testcluster"
 )
 
@@ -50,7 +51,7 @@ func TestBatchExample(t *testing.T) {
 	})
 	require.NoError(t, err)
 	harness, outputDirectory := commandLine{t, []string{"GITFLEET_URL=" + f.Nodes[1].URL, "GITFLEET_TOKEN=" + strings.TrimSpace(token)}}, t.TempDir()
-	output, err := harness.tryProgram(string(manifest), "python3", "../../examples/batch/batch.py", "/dev/stdin", "eval", outputDirectory)
+	output, err := harness.tryProgram(string(manifest), prerequisite.RequireProgram(t, "python3"), "../../examples/batch/batch.py", "/dev/stdin", "eval", outputDirectory)
 	require.NoError(t, err)
 	t.Log("\n" + output)
 	for index := range *batchTaskCount {
@@ -93,7 +94,7 @@ func TestBatchExampleCollectsLastPushAndReportsAgentWithoutResult(t *testing.T) 
 	runTask := func(urls, taskID string) error {
 		harness := commandLine{t, []string{"GITFLEET_URL=" + urls, "GITFLEET_TOKEN=" + f.AdminToken}}
 		manifest := fmt.Sprintf(`{"baseline": "eval/app", "tasks": {%q: %q}}`, taskID, commit)
-		_, err := harness.tryProgram(manifest, "python3", "-B", "-c", customAgentProgram, "/dev/stdin", "eval", outputDirectory)
+		_, err := harness.tryProgram(manifest, prerequisite.RequireProgram(t, "python3"), "-B", "-c", customAgentProgram, "/dev/stdin", "eval", outputDirectory)
 		return err
 	}
 	url := f.Nodes[0].URL

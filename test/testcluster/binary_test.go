@@ -5,16 +5,20 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 // .ci/run runs these tests first, so that no cluster waits for a build or runs beside one.
 
 func TestGetExecutable_buildsThisCheckout(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	requireVersionOutput(t, GetExecutable(t))
 }
 
 func TestGetReleasedExecutable_buildsEachRelease(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for _, release := range []string{Version1Release, Version2Release, Version3Release, Version4Release} {
 		requireVersionOutput(t, GetReleasedExecutable(t, release))

@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"runtime"
 	"strconv"
@@ -19,6 +20,10 @@ const maxParallelTestCount = 8
 func RunTests(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxParallelTestCount))); err != nil {
 		panic(err)
+	}
+	if flag.Parse(); testing.Short() {
+		fmt.Println("-short skips the packages that start clusters")
+		return
 	}
 	// Most tests expect a deletion to be collected. Unlike a flag, the variable also suits released binaries.
 	if err := os.Setenv("GITFLEET_RESTORE_WINDOW", "0s"); err != nil {

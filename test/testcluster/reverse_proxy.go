@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 const haproxyTemplate = `global
@@ -82,7 +84,7 @@ type proxyProcess struct {
 // startProxyProcess returns when program listens on address. The end of the test stops it.
 func startProxyProcess(t testing.TB, program, address, configuration string) *proxyProcess {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), program, proxyArguments[program]...)
+	command := exec.CommandContext(t.Context(), prerequisite.RequireProgram(t, program), proxyArguments[program]...)
 	command.Dir, command.Stderr = t.TempDir(), t.Output()
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // SIGKILL would leave nginx's worker.
 	p := &proxyProcess{command: command, configuration: configuration}

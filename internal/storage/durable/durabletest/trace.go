@@ -18,6 +18,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 const tracedCalls = `/^(openat|mkdirat|renameat2?|unlinkat|p?writev?(64|2)?|ftruncate|sendfile|copy_file_range|f(data)?sync|io_submit|io_getevents)$`
@@ -40,7 +42,7 @@ func (c *systemCall) isSync() bool { return strings.HasSuffix(c.name, "sync") }
 func startTrace(t testing.TB, options ...string) (stop func() []systemCall) {
 	t.Helper()
 	outputPath := filepath.Join(t.TempDir(), "trace")
-	command := exec.Command("strace", append([]string{"--follow-forks", "--decode-fds=path", "--string-limit=0", "--signal=none", "--abbrev=!io_submit",
+	command := exec.Command(prerequisite.RequireProgram(t, "strace"), append([]string{"--follow-forks", "--decode-fds=path", "--string-limit=0", "--signal=none", "--abbrev=!io_submit",
 		"--status=successful,failed", "--trace=" + tracedCalls, "--output=" + outputPath, "--attach=" + strconv.Itoa(os.Getpid())}, options...)...)
 	diagnostics, err := command.StderrPipe()
 	require.NoError(t, err)
