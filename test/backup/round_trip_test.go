@@ -125,7 +125,9 @@ func TestBackup_restoresSettingsAncestryAndVisibilityIntoAnotherShardCount(t *te
 		target.Nodes[0].Call(http.MethodGet, "/v1/repos"+path, nil, &list)
 		require.Len(t, list.Repos, expectedCount, path)
 	}
-	require.Equal(t, 1, target.pruneNow("team/baseline").RetainingForks)
+	pruned := target.pruneNow("team/baseline")
+	require.Equal(t, []string{"run/with-secret"}, pruned.RetainingForkNames)
+	require.Equal(t, 5, pruned.RetainingForks, "the forks with kept tags and the end of the chain have packs of their own")
 	report, err = runBackupCommand[backup.RestoreReport](t, target.buildEnvironment(), "restore", source.directory)
 	require.NoError(t, err)
 	require.EqualValues(t, len(created.refs), report.PresentCount)
