@@ -133,11 +133,23 @@ func parseSelection(text string) (string, error) {
 
 // addTextFlag defines a flag whose value parse has to accept. An empty value, as from an unset shell variable, is no default.
 func addTextFlag(command *cobra.Command, value *string, name, usage string, parse func(string) (string, error)) {
-	command.Flags().Func(name, usage, func(text string) (err error) {
-		*value, err = parse(text)
-		return err
-	})
+	command.Flags().Var(parsedText{value, parse}, name, usage)
 }
+
+// parsedText is a pflag.Value. Unlike that of FlagSet.Func, it returns its text, which checkEmptyInput reads.
+type parsedText struct {
+	value *string
+	parse func(string) (string, error)
+}
+
+func (p parsedText) Set(text string) (err error) {
+	*p.value, err = p.parse(text)
+	return err
+}
+
+func (p parsedText) String() string { return *p.value }
+
+func (parsedText) Type() string { return "string" }
 
 func parseBackupID(text string) (string, error) {
 	if id := strings.TrimSpace(text); id != "" {
