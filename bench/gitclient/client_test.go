@@ -89,9 +89,12 @@ func TestRemote_sendsTheRequestsOfGit(t *testing.T) {
 			remote := createRemote(t, func(w http.ResponseWriter, r *http.Request, peer http.Handler) {
 				recorded.addRequest(r)
 				r.Header.Set("Git-Protocol", version)
-				if r.URL.RawQuery == "service=git-receive-pack" && r.Header.Get("Authorization") != "" {
-					w.Header().Set("Connection", "close")
+				const stampPath = "/~stamp"
+				if r.URL.RawQuery == "service=git-receive-pack" && r.Header.Get("Authorization") != "" && !strings.Contains(r.URL.Path, stampPath) {
+					http.Redirect(w, r, strings.Replace(r.URL.RequestURI(), "/info/", stampPath+"/info/", 1), http.StatusFound)
+					return
 				}
+				r.URL.Path = strings.Replace(r.URL.Path, stampPath, "", 1)
 				peer.ServeHTTP(w, r)
 			})
 			compareWithGit(t, remote, &recorded)

@@ -15,6 +15,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/client"
+	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
@@ -35,7 +36,7 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 	}
 	relay := pushRelay{session: s, token: token, repositoryID: options.repositoryID, haves: source.haves, sentUpdates: new([]model.RefUpdate), isRefresh: options.existing != nil, transport: http.DefaultTransport.(*http.Transport).Clone()}
 	relay.transport.ResponseHeaderTimeout = httpidle.DefaultTimeout
-	defer relay.transport.CloseIdleConnections()
+	relay.transport.DisableKeepAlives = true // A push on a connection that the node has just closed would have an unknown outcome.
 	// Git only displays what follows the descriptor.
 	arguments := append([]string{"-c", "push.negotiate=false", "push", "--atomic", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", "fd::3/" + options.Name}, source.refspecs...)
 	for flag, isSet := range map[string]bool{"--force": options.isForced, "--prune": options.prunes} {
@@ -135,7 +136,12 @@ func (c gitConnection) Write(buffer []byte) (int, error) {
 }
 
 func (r pushRelay) relayRequests(git io.ReadWriter) error {
-	advertisement, err := r.sendRequest(http.MethodGet, "/info/refs?service="+protocol.ReceivePackService, nil)
+	const advertisementPath = "/info/refs?service=" + protocol.ReceivePackService
+	advertisement, err := r.sendRequest(http.MethodGet, advertisementPath, nil)
+	if redirect, isRedirect := errors.AsType[stampRedirect](err); isRedirect {
+		r.remote += smarthttp.FormatStampPath(redirect.stamp)
+		advertisement, err = r.sendRequest(http.MethodGet, advertisementPath, nil)
+	}
 	if err != nil {
 		return err
 	}
@@ -208,6 +214,11 @@ func (r pushRelay) readPushBody(git *bufio.Reader) (io.Reader, error) {
 	return io.MultiReader(head, git), nil
 }
 
+// stampRedirect is the response to a token that could repeat a push. Only its stamp is used, and not its host or path.
+type stampRedirect struct{ stamp model.PushStamp }
+
+func (r stampRedirect) Error() string { return "redirected to the stamp " + r.stamp.String() }
+
 // sendRequest returns the body of a successful response. The caller closes it.
 func (r pushRelay) sendRequest(method, path string, body io.Reader) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(r.ctx, method, r.remote+path, body)
@@ -225,6 +236,11 @@ func (r pushRelay) sendRequest(method, path string, body io.Reader) (io.ReadClos
 		return response.Body, nil
 	}
 	defer response.Body.Close()
+	if location, err := response.Location(); err == nil && method == http.MethodGet {
+		if stamp := smarthttp.FindStamp(location.Path); !stamp.IsZero() {
+			return nil, stampRedirect{stamp}
+		}
+	}
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes)) // The status is enough for the error.
 	// A proxy can answer 503 after it has forwarded the request. Only a node quotes the request id in the body.
 	requestID := response.Header.Get(api.RequestIDHeader)

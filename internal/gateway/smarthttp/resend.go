@@ -48,13 +48,16 @@ func (c *Connection) takeStamp(push *Request) (stamp model.PushStamp) {
 
 // cutStamp removes a stamp from the end of repositoryPath. A malformed one remains, and makes the name invalid.
 func cutStamp(repositoryPath string) (rest string, stamp model.PushStamp) {
-	if rest, text, found := strings.Cut(repositoryPath, stampPrefix); found {
-		if stamp, isValid := model.ParsePushStamp(text); isValid {
-			return rest, stamp
+	if index := strings.LastIndex(repositoryPath, stampPrefix); index >= 0 {
+		if stamp, isValid := model.ParsePushStamp(repositoryPath[index+len(stampPrefix):]); isValid {
+			return repositoryPath[:index], stamp
 		}
 	}
 	return repositoryPath, model.PushStamp{}
 }
+
+// FormatStampPath returns what stamp appends to the URL of its repository.
+func FormatStampPath(stamp model.PushStamp) string { return stampPrefix + stamp.String() }
 
 // FindStamp returns the stamp in the path of a push or of its advertisement.
 func FindStamp(path string) model.PushStamp {
@@ -63,7 +66,7 @@ func FindStamp(path string) model.PushStamp {
 }
 
 func (e *exchange) redirectToStamp(stamp model.PushStamp) {
-	location := e.request.RedirectBase + "/" + e.request.Name + ".git" + stampPrefix + stamp.String() + "/info/refs?service=" + protocol.ReceivePackService
+	location := e.request.RedirectBase + "/" + e.request.Name + ".git" + FormatStampPath(stamp) + "/info/refs?service=" + protocol.ReceivePackService
 	e.response.Begin(Header{StatusCode: http.StatusFound, ContentType: "text/plain", Fields: []Field{{"Location", location}}})
 }
 
