@@ -144,10 +144,8 @@ func (s *Server) buildClaims(c *call, input *api.TokenRequest) (auth.Claims, err
 	}
 	if input.Namespace != "" {
 		claims.Scope, claims.Subject, claims.ID = auth.NamespaceScope, input.Namespace, model.NewTokenID(model.SystemShard)
-		if s.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
-			claims.ClusterHash = s.authority.GetClusterHash()
-		}
-		return claims, cmp.Or(markInvalid(api.ValidateNamespace(input.Namespace)), c.claims.CheckPermission(auth.Administer))
+		err := cmp.Or(markInvalid(api.ValidateNamespace(input.Namespace)), c.claims.CheckPermission(auth.Administer), s.authority.BindToCluster(&claims))
+		return claims, err
 	}
 	claims.Scope, claims.Subject = auth.RepositoryScope, input.Repo
 	return claims, cmp.Or(markInvalid(api.ValidateName(input.Repo)), c.claims.Authorize(auth.Manage, input.Repo))

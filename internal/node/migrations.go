@@ -3,30 +3,41 @@ package node
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"sync"
+	"time"
 
 	"gitfleet/api"
 	"gitfleet/internal/cluster/placement"
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/wait"
+)
+
+const (
+	migrationRetryInterval = time.Minute
+	versionPollInterval    = time.Second
 )
 
 // migration brings a data directory of an earlier release up to date. A crash can interrupt it at
 // any point, after which the next start runs it again.
 type migration struct {
 	name string
-	// isPending reports whether the data directory still needs the migration.
-	isPending func(*node) bool
-	run       func(*node, context.Context) error
+	// isInBackground is set for a migration that runs while the node serves, until its context ends.
+	// The others precede every write to the data directory, and their failure stops the node.
+	isInBackground bool
+	// run does nothing to a data directory that is up to date.
+	run func(*node, context.Context) error
 }
 
-// migrations run in this order, before anything else writes to the data directory.
 var migrations = []migration{
-	{"raise to the minimum cluster version", (*node).isBelowMinVersion, (*node).raiseToMinVersion},
+	{name: "raise to the minimum cluster version", run: (*node).raiseToMinVersion},
+	{name: "verify extent files", run: (*node).verifyExtentFiles, isInBackground: true},
 }
 
 func (n *node) runMigrations(ctx context.Context) error {
 	for _, migration := range migrations {
-		if !migration.isPending(n) {
+		if migration.isInBackground {
 			continue
 		}
 		if err := migration.run(n, ctx); err != nil {
@@ -36,8 +47,32 @@ func (n *node) runMigrations(ctx context.Context) error {
 	return nil
 }
 
-func (n *node) isBelowMinVersion() bool {
-	return n.versionGate.GetClusterVersion() < model.MinClusterVersion
+// startBackgroundMigrations repeats each of those migrations until it succeeds.
+func (n *node) startBackgroundMigrations() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	n.addCloser(func() { cancel(); running.Wait() })
+	for _, migration := range migrations {
+		if migration.isInBackground {
+			running.Go(func() {
+				for err := migration.run(n, ctx); err != nil && ctx.Err() == nil; err = migration.run(n, ctx) {
+					slog.Warn("a migration will be repeated", "migration", migration.name, "error", err)
+					wait.Sleep(ctx, migrationRetryInterval)
+				}
+			})
+		}
+	}
+	return nil
+}
+
+// verifyExtentFiles waits for cluster version 5, because the previous release cannot read a verified file.
+func (n *node) verifyExtentFiles(ctx context.Context) error {
+	for n.versionGate.GetClusterVersion() < model.ClusterVersion5 {
+		if !wait.Sleep(ctx, versionPollInterval) {
+			return ctx.Err()
+		}
+	}
+	return n.replicas.VerifyExtentFiles(ctx)
 }
 
 // raiseToMinVersion also initializes an empty directory. It converts nothing, because this release
@@ -46,6 +81,9 @@ func (n *node) isBelowMinVersion() bool {
 // A node reports its stored version, and the cluster follows the highest report, which stops the
 // nodes that do not support it. So no node of the cluster may be running below that version.
 func (n *node) raiseToMinVersion(ctx context.Context) error {
+	if n.versionGate.GetClusterVersion() >= model.MinClusterVersion {
+		return nil
+	}
 	var secrets [][]byte
 	keys, _ := n.keys.GetKeyring()
 	for _, key := range keys[api.KeyKindSecret] {

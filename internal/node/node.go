@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	for _, start := range []func() error{
 		n.applyConfig, func() error { return n.openDataDirectory(ctx) }, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
 		n.openStorage, n.startWorkers, n.openShards, n.startConnectionProbe, n.startReplication,
-		n.startGateway, n.startHealthMonitor, n.startMonitor,
+		n.startGateway, n.startHealthMonitor, n.startMonitor, n.startBackgroundMigrations,
 	} {
 		if err := start(); err != nil {
 			return err

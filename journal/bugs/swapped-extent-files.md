@@ -1,5 +1,7 @@
 # A node served and spread a pack file that had the name of another
 
+Its open part is superseded by [the verification of old extent files](../design/verifying-old-extent-files.md).
+
 - **Found by** an independent model-run review, by reading. A script then swapped the packs of two namespaces on one stopped node.
 - **Symptom:** With equal sizes, a fetch through that node received the other namespace's objects, which git then refused. A replaced node copied the wrong file, so two of three replicas had it.
   With different sizes, another node cached and served the wrong bytes, and the replaced node still lacked the file after 38 s.

@@ -65,6 +65,7 @@ func writeLabels(d *dataSet, namespace string) {
 		// These depend on the node, or on later pushes.
 		repository.Remote, repository.LastPushAt = expected.Remote, expected.LastPushAt
 		repository.SizeBytes, repository.InheritedBytes = expected.SizeBytes, expected.InheritedBytes
+		repository.Landing = expected.Landing // The releases omit it.
 		require.Equal(d.t, expected, repository)
 	})
 }

@@ -217,6 +217,7 @@ func TestUpgrade_afterCleanStopAndAfterCrash(t *testing.T) {
 				node.RestoreData(crashedDirectories[node.Index])
 			}
 			startUpgradedCluster(d)
+			d.waitForVerifiedFiles()
 			writeRestoredBackup(d, "upgraded")
 			modifyAndCollect(d)
 		})

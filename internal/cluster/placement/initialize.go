@@ -2,11 +2,9 @@ package placement
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
@@ -157,7 +155,7 @@ func (c *Client) planCluster(descriptions []*description, shardCount int) (*plan
 		nodes = append(nodes, plan.NewNode(identity))
 		version = min(version, described.CallerInfo.SupportedVersion)
 	}
-	initial := plan.NewMap(strings.ToLower(rand.Text()), nodes, shardCount)
+	initial := plan.NewMap(model.NewClusterID(version), nodes, shardCount)
 	initial.ClusterVersion, initial.Retirements = version, expireUnrecordedKeys(descriptions)
 	return initial, nil
 }

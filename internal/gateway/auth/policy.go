@@ -50,7 +50,7 @@ type Claims struct {
 	// Repo binds a repository token to one repository, so that it does not open a later
 	// repository with the same name.
 	Repo model.RepoID
-	// ClusterHash, unless it is 0, binds a namespace token to the cluster that stores its revocation. It needs cluster version 4.
+	// ClusterHash, unless it is 0, binds a namespace token to the cluster that stores its revocation. It is 0 in tokens from before cluster version 4.
 	ClusterHash uint64 `json:",omitempty"`
 	// ExpiresAt is in Unix milliseconds.
 	ExpiresAt int64

@@ -24,6 +24,7 @@ import (
 
 	"gitfleet/internal/cluster/clock"
 	"gitfleet/internal/cluster/keyring"
+	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
 
@@ -158,6 +159,14 @@ func (a *Authority) GetClusterHash() uint64 {
 	return xxhash.Sum64String(a.GetClusterID()) | 1
 }
 
+// BindToCluster completes the claims of a new namespace token. It fails until the node has joined a cluster.
+func (a *Authority) BindToCluster(claims *Claims) error {
+	if claims.ClusterHash = a.GetClusterHash(); claims.ClusterHash == 0 && a.GetClusterID != nil {
+		return errUnknownCluster
+	}
+	return nil
+}
+
 // Sign returns the token for repository or namespace claims. Equal claims give equal tokens, for as long as the key of claims.KeyID is usable.
 func (a *Authority) Sign(claims Claims) string {
 	keys := a.keys.Load().signingKeys
@@ -208,11 +217,9 @@ func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
 	if !ok {
 		return Claims{}, ErrInvalidToken
 	}
-	if claims.ClusterHash != 0 {
-		if clusterHash := a.GetClusterHash(); clusterHash == 0 {
-			return Claims{}, errUnknownCluster
-		} else if clusterHash != claims.ClusterHash {
-			return Claims{}, status.Errorf(status.Unauthenticated, "token %s was issued by another cluster with the same secret; create a new one", claims.ID)
+	if claims.Scope == NamespaceScope && a.GetClusterID != nil {
+		if err := a.checkIssuer(&claims); err != nil {
+			return Claims{}, err
 		}
 	}
 	if now.UnixMilli() >= claims.ExpiresAt {
@@ -220,6 +227,18 @@ func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
 			claims.ID, time.UnixMilli(claims.ExpiresAt).UTC().Format(time.RFC3339))
 	}
 	return claims, nil
+}
+
+// checkIssuer refuses a namespace token of another cluster, which alone stores its revocation. A token
+// from before cluster version 4 has no ClusterHash, but a cluster that was created later has not issued it.
+func (a *Authority) checkIssuer(claims *Claims) error {
+	switch clusterID := a.GetClusterID(); {
+	case clusterID == "":
+		return errUnknownCluster
+	case claims.ClusterHash == a.GetClusterHash(), claims.ClusterHash == 0 && model.MayPrecedeVersion4(clusterID):
+		return nil
+	}
+	return status.Errorf(status.Unauthenticated, "token %s was issued by another cluster with the same secret; create a new one", claims.ID)
 }
 
 func (s *keySet) decodeClaims(token string, isExtended bool, now time.Time) (Claims, bool) {

@@ -24,7 +24,7 @@ const ChunkBytes = 512 << 10
 
 const (
 	signature     = "GFBLOB"
-	formatVersion = 2
+	formatVersion = 3
 	magic         = signature + "\x00\x01"
 	footerBytes   = int64(8 + crc32.Size + len(magic))
 )

@@ -56,13 +56,29 @@ func syncPaths(paths ...string) error {
 }
 
 // Install makes a finished file of the temporary directory the durable extent id,
-// replacing any earlier file.
+// replacing any earlier file. The caller knows that it has the content of that extent.
 func (s *Store) Install(id model.ExtentID, temporaryPath string) error {
-	if s.nodes.GetClusterVersion() >= model.ClusterVersion4 {
-		if err := chunkfile.WriteID(temporaryPath, id); err != nil {
-			return err
-		}
+	return s.install(id, temporaryPath, true)
+}
+
+func (s *Store) install(id model.ExtentID, temporaryPath string, isVerified bool) error {
+	file, err := chunkfile.Open(temporaryPath, nil)
+	if err != nil {
+		return err
 	}
+	defer file.Release()
+	isVerified = isVerified && s.nodes.GetClusterVersion() >= model.ClusterVersion5
+	if err := file.WriteID(id, isVerified); err != nil {
+		return err
+	}
+	if err := s.moveIntoShard(id, temporaryPath); err != nil {
+		return err
+	}
+	s.recordVerification(id, file.Size(), isVerified)
+	return nil
+}
+
+func (s *Store) moveIntoShard(id model.ExtentID, temporaryPath string) error {
 	if err := syncPaths(temporaryPath); err != nil {
 		return err
 	}
@@ -152,6 +168,7 @@ func (s *Store) RemoveShard(shard model.ShardID) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.unverified, func(id model.ExtentID, _ int64) bool { return id.Stage().Shard == shard })
 	maps.DeleteFunc(s.unreliable, func(id model.ExtentID, _ bool) bool { return id.Stage().Shard == shard })
 	return nil
 }

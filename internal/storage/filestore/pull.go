@@ -123,13 +123,15 @@ func (s *Store) runAttempt(ctx context.Context, t *transfer, id model.ExtentID, 
 	if err := s.checkReplaceable(id); err != nil {
 		return err
 	}
+	var lastSender model.NodeID
 	endAttempt, err := s.startAttempt(t)
 	if err == nil {
-		err = s.copyChunks(ctx, t, id, source)
+		lastSender, err = s.copyChunks(ctx, t, id, source)
 	}
 	if err == nil {
 		failpoint.WaitForDelay(failpoint.PullInstallation)
-		err = s.Install(id, t.file.Path())
+		// An upload names the node that has its original. A repair copies whatever file a replica has.
+		err = s.install(id, t.file.Path(), source.Node != 0 || s.equalsVerifiedFile(ctx, lastSender, id, t.file.Path()))
 	}
 	endAttempt(err)
 	// An upload is not repeated under the same id, so its partial copy is of no use.
@@ -177,14 +179,15 @@ func (s *Store) listSources(id model.ExtentID, source model.Extent) []model.Exte
 	return sources
 }
 
-func (s *Store) copyChunks(ctx context.Context, t *transfer, id model.ExtentID, source model.Extent) error {
+// copyChunks returns the node that sent the last chunk.
+func (s *Store) copyChunks(ctx context.Context, t *transfer, id model.ExtentID, source model.Extent) (model.NodeID, error) {
 	for failedRounds := 1; ; failedRounds++ {
 		startSize, _, _ := t.file.GetProgress()
 		var firstErr error
 		for _, candidate := range s.listSources(id, source) {
 			err := s.copyFromNode(ctx, t, candidate)
 			if err == nil {
-				return nil
+				return candidate.Node, nil
 			}
 			firstErr = cmp.Or(firstErr, err)
 		}
@@ -193,10 +196,10 @@ func (s *Store) copyChunks(ctx context.Context, t *transfer, id model.ExtentID, 
 			failedRounds = 0
 		}
 		if writeErr != nil || failedRounds == maxFailedRounds {
-			return cmp.Or(writeErr, firstErr, health.ErrNoSource)
+			return 0, cmp.Or(writeErr, firstErr, health.ErrNoSource)
 		}
 		if !wait.Sleep(ctx, roundInterval) {
-			return ctx.Err()
+			return 0, ctx.Err()
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 )
 
 const (
@@ -36,6 +37,7 @@ type Store struct {
 	network       *transport.Network
 	nodes         model.Directory
 	repairLimiter *rate.Limiter
+	verifyLimiter *rate.Limiter
 	lifetime      context.Context
 	endLifetime   context.CancelFunc
 	background    sync.WaitGroup
@@ -58,28 +60,35 @@ type Store struct {
 	// unreliable holds the extents whose file is not yet durable or cannot be opened.
 	unreliable map[model.ExtentID]bool
 	repairing  map[model.ExtentID]bool
+	// unverified has the content size of each unverified file, and unverifiedSignal reports an addition.
+	unverified       map[model.ExtentID]int64
+	unverifiedSignal wait.Signal
 }
 
 // Open removes the temporary files of an earlier process and serves the extents on network.
 func Open(directory string, network *transport.Network, nodes model.Directory) (*Store, error) {
 	s := &Store{
-		network:         network,
-		openFileLimit:   connlimit.GetFileCacheLimit(maxOpenFiles),
-		nodes:           nodes,
-		repairLimiter:   rate.NewLimiter(repairBytesPerSecond, repairBurstBytes),
-		files:           map[model.ExtentID]*chunkfile.File{},
-		spools:          map[model.ExtentID]*Spool{},
-		transfers:       map[model.ExtentID]*transfer{},
-		transferStarted: make(chan struct{}),
-		retired:         map[model.ExtentID]time.Time{},
-		unreliable:      map[model.ExtentID]bool{},
-		repairing:       map[model.ExtentID]bool{},
+		network:          network,
+		openFileLimit:    connlimit.GetFileCacheLimit(maxOpenFiles),
+		nodes:            nodes,
+		repairLimiter:    rate.NewLimiter(repairBytesPerSecond, repairBurstBytes),
+		files:            map[model.ExtentID]*chunkfile.File{},
+		spools:           map[model.ExtentID]*Spool{},
+		transfers:        map[model.ExtentID]*transfer{},
+		transferStarted:  make(chan struct{}),
+		retired:          map[model.ExtentID]time.Time{},
+		unreliable:       map[model.ExtentID]bool{},
+		repairing:        map[model.ExtentID]bool{},
+		unverified:       map[model.ExtentID]int64{},
+		unverifiedSignal: wait.NewSignal(),
+		verifyLimiter:    rate.NewLimiter(verifyBytesPerSecond, chunkfile.ChunkBytes),
 	}
 	if err := s.recoverDirectory(directory); err != nil {
 		return nil, err
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	network.HandleHTTP("GET "+chunksPath, chunkfile.NewHandler(s.serveChunks))
+	network.HandleHTTP("GET "+digestPath+"{id}", transport.StreamHandler(s.serveDigest))
 	s.background.Go(s.runSweeps)
 	s.background.Go(s.runScrub)
 	return s, nil

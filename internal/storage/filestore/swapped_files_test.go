@@ -9,7 +9,6 @@ import (
 
 	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/storage/filetest"
-	"gitfleet/internal/support/knownbug"
 )
 
 // pullBesideWrongFile reports whether a Pull obtains testContent if its first source has wrongContent under testID.
@@ -23,7 +22,10 @@ func pullBesideWrongFile(t *testing.T, wrongContent []byte, hasID bool) bool {
 	require.NoError(t, err)
 	require.NoError(t, file.Finish())
 	if hasID {
-		require.NoError(t, chunkfile.WriteID(file.Path(), intactID))
+		opened, err := chunkfile.Open(file.Path(), nil)
+		require.NoError(t, err)
+		require.NoError(t, opened.WriteID(intactID, false))
+		opened.Release()
 	}
 	require.NoError(t, os.Rename(file.Path(), stores[0].getPath(testID)))
 	source := testExtent
@@ -35,8 +37,29 @@ func pullBesideWrongFile(t *testing.T, wrongContent []byte, hasID bool) bool {
 func TestPull_skipsTheFileOfAnotherExtent(t *testing.T) {
 	require.True(t, pullBesideWrongFile(t, make([]byte, len(testContent)), true))
 	require.True(t, pullBesideWrongFile(t, filetest.GenerateContent(len(testContent)+1), false))
-	isIntact := pullBesideWrongFile(t, make([]byte, len(testContent)), false)
-	knownbug.ExpectFailure(t, "swapped extent files of equal size from before cluster version 4 are copied", func(t require.TestingT) { require.True(t, isIntact) })
+}
+
+func TestPull_repairCopyIsUnverifiedUntilItEqualsAVerifiedOne(t *testing.T) {
+	stores := startStores(t)
+	replicateContent(t, testContent, stores[0])
+	file, err := stores[0].OpenVerified(testID)
+	require.NoError(t, err)
+	defer file.Release()
+	require.NoError(t, file.WriteID(testID, false))
+	require.NoError(t, stores[2].Pull(t.Context(), testID, testExtent))
+	require.Contains(t, stores[2].ListUnverified(), testID)
+	_, err = stores[2].OpenVerified(testID)
+	require.Error(t, err)
+
+	require.NoError(t, file.MarkVerified(testID))
+	candidates, err := stores[2].OpenCandidates(t.Context(), testExtent)
+	require.NoError(t, err)
+	defer candidates.Close()
+	require.True(t, candidates.IsVerified)
+	require.NoError(t, candidates.Accept(candidates.Files[0]))
+	require.NoError(t, stores[2].ScanUnverified(t.Context()))
+	require.Empty(t, stores[2].ListUnverified())
+	require.True(t, hasContent(stores[2], testContent))
 }
 
 func TestVerifySize_replacesAFileOfAnotherSize(t *testing.T) {

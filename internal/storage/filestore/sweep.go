@@ -101,6 +101,7 @@ func (s *Store) removeIfExpired(id model.ExtentID, now time.Time) {
 	defer s.mutex.Unlock()
 	delete(s.retired, id)
 	delete(s.unreliable, id)
+	delete(s.unverified, id)
 }
 
 // removeTransfers discards the failed transfers that nobody has resumed.

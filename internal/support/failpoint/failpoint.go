@@ -53,6 +53,9 @@ const AsyncSync Name = "async-sync"
 // PullInstallation delays the installation of each extent that a node has copied completely.
 const PullInstallation Name = "pull-installation"
 
+// ExtentRewrite is reached when a verified copy of an extent file is written and has not replaced the file.
+const ExtentRewrite Name = "extent-rewrite"
+
 // ForcedAsyncSync makes the Raft log sync asynchronously at any number of threads.
 const ForcedAsyncSync Name = "forced-async-sync"
 
