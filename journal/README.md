@@ -107,6 +107,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Work that the limiter charged too late or not at all](design/uncharged-work.md)
 - [Rolling upgrades only from the previous release](design/upgrade-policy.md)
 - [Delta cycles and the protocol version](design/valid-packs.md)
+- [Old extent files are verified against their records, and old tokens end with their cluster](design/verifying-old-extent-files.md)
 - [Worker CPU in the main job](design/worker-cpu.md)
 - [Memory of workers and of a node](design/worker-memory.md)
 - [Worker pool](design/worker-pool.md)
