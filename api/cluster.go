@@ -39,6 +39,8 @@ type Cluster struct {
 	Recovery          Recovery `json:"recovery"`
 	// UnhealthyShards lists up to 100 shards: leaderless ones, then unknown ones, then under-replicated ones.
 	UnhealthyShards []UnhealthyShard `json:"unhealthy_shards"`
+	// RecoveryID is that of the last command that has banned disks. See RecoveryIDHeader.
+	RecoveryID string `json:"recovery_id,omitempty"`
 	// Keys lists the keys of the nodes' secret files.
 	Keys []Key `json:"keys"`
 }

@@ -495,7 +495,7 @@ paths:
       operationId: removeNode
       summary: Remove a node
       parameters:
-        - { name: accept_data_loss, in: query, description: "Resumes the shards that wait for the node, and loses the writes that only it stores. Without it, such shards cause a 409.", schema: { type: boolean } }
+        - { name: accept_data_loss, in: query, description: "Bans the disk of the node, resumes the shards that wait for it, and loses the writes that only it stores. Without it, such shards cause a 409.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/IdempotencyKey" }
       responses:
         "204":
@@ -513,17 +513,18 @@ paths:
         "202":
           description: The drain has started. It is complete when the state of the node is drained.
         default: { $ref: "#/components/responses/Error" }
-  /v1/cluster/shards/{shard}/force-recover:
-    parameters:
-      - { name: shard, in: path, required: true, description: "0 is the system shard.", schema: { type: integer } }
+  /v1/cluster/force-recover:
     post:
       operationId: forceRecover
-      summary: Recover a shard without its unreachable replicas
+      summary: Continue every shard without the lost nodes, and ban their disks
       parameters:
+        - { name: lost, in: query, required: true, description: "The names of the nodes, separated by commas.", schema: { type: string } }
+        - { name: accept_data_loss, in: query, required: true, description: "Must be true.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/IdempotencyKey" }
       responses:
-        "204":
-          description: Writes that only the unreachable replicas stored are lost.
+        "200":
+          description: Writes that only the lost nodes stored are lost. The request is refused with 409 if another node does not answer.
+          content: { application/json: { schema: { $ref: "#/components/schemas/RecoveryResult" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/shards/{shard}/recreate:
     parameters:
@@ -535,7 +536,7 @@ paths:
         - { $ref: "#/components/parameters/IdempotencyKey" }
       responses:
         "204":
-          description: The shard has a leader and no repository. The request is refused with 409 if a reachable replica has data.
+          description: The shard has a leader and no repository. The request is refused with 409 if a replica has data, or a node that is not lost does not answer.
         default: { $ref: "#/components/responses/Error" }
   /v1/openapi.yaml:
     get:
@@ -991,6 +992,7 @@ components:
         under_replicated_shards: { type: integer, description: "Shards without three confirmed full copies, including the leaderless and unknown ones." }
         replication_factor: { type: integer }
         recovery: { $ref: "#/components/schemas/Recovery" }
+        recovery_id: { type: string, description: "The id of the last command that has banned disks." }
         unhealthy_shards: { type: array, items: { $ref: "#/components/schemas/UnhealthyShard" } }
         keys: { type: array, nullable: true, items: { $ref: "#/components/schemas/Key" } }
     Key:
@@ -1019,6 +1021,14 @@ components:
         supported_version: { type: integer, description: "The highest cluster version of the node's release, or 0 if it is unknown." }
         fault: { type: string, description: "Present if the node runs but refuses requests, because its disk or its workers make no progress. Its state is down or dead." }
         secret_file_error: { type: string, description: Present if the node ignores the current content of its secret file. }
+    RecoveryResult:
+      type: object
+      additionalProperties: false
+      required: [recovery_id, lost_shards, unreadable_repositories]
+      properties:
+        recovery_id: { type: string, description: "A banned node answers 503 to a request that has this value in X-Gitfleet-Recovery-Id." }
+        lost_shards: { type: array, items: { type: integer }, description: "They have no surviving replica, and must be recreated." }
+        unreadable_repositories: { type: array, items: { type: string }, description: "They have lost a pack or their database, and so have the forks that inherit it." }
     Recovery:
       type: object
       additionalProperties: false

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"gitfleet/api"
 )
@@ -24,16 +25,20 @@ func (c *Client) RemoveNode(ctx context.Context, node string) error {
 	return c.sendMutation(ctx, http.MethodDelete, "/v1/cluster/nodes/"+escapeSegment(node), nil, nil)
 }
 
-// ForceRemoveNode removes a dead node even if shards wait for it. Writes that only node stored are lost.
+// ForceRemoveNode removes a dead node even if shards wait for it, and bans its disk. Writes that only node stored are lost.
 func (c *Client) ForceRemoveNode(ctx context.Context, node string) error {
 	removal := &request{method: http.MethodDelete, path: "/v1/cluster/nodes/" + escapeSegment(node), query: buildQuery("accept_data_loss", "true")}
 	return c.sendWithKey(ctx, removal, nil, nil)
 }
 
-// ForceRecover makes shard available without its unreachable replicas.
-// Writes that only those replicas stored are lost.
-func (c *Client) ForceRecover(ctx context.Context, shard uint32) error {
-	return c.sendMutation(ctx, http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/force-recover", shard), nil, nil)
+// ForceRecover makes every shard continue without the lost nodes, and bans their disks.
+// Writes that only those nodes stored are lost.
+func (c *Client) ForceRecover(ctx context.Context, lost ...string) (*api.RecoveryResult, error) {
+	query, result := buildQuery("lost", strings.Join(lost, ","), "accept_data_loss", "true"), new(api.RecoveryResult)
+	if err := c.sendWithKey(ctx, &request{method: http.MethodPost, path: "/v1/cluster/force-recover", query: query}, nil, result); err != nil {
+		return nil, err
+	}
+	return result, nil
 }
 
 // RecreateShard starts shard again without any repository, after all its replicas were lost.

@@ -1,37 +1,52 @@
 package main
 
 import (
-	"context"
+	"errors"
 	"fmt"
-	"strconv"
+	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
-	"gitfleet/client"
+	"gitfleet/api"
 )
 
-func newForceRecoverCommand() *cobra.Command {
-	return newDataLossCommand("force-recover", "Make a shard available without its unreachable replicas",
-		"acknowledged writes that only the unreachable replicas of shard %d store will be lost", "recovered", (*client.Client).ForceRecover)
-}
+const dataLossUsage = "confirm that acknowledged writes may be lost"
 
-// newDataLossCommand returns a command that calls send for one shard if the user accepts the loss
-// that lossFormat describes.
-func newDataLossCommand(name, summary, lossFormat, result string, send func(*client.Client, context.Context, uint32) error) *cobra.Command {
+func newForceRecoverCommand() *cobra.Command {
+	var lost []string
 	var acceptsDataLoss bool
-	command := newClientCommand(name+" SHARD", summary, func(s *session, arguments []string) error {
-		shard, err := strconv.ParseUint(arguments[0], 10, 32)
-		if err != nil {
-			return fmt.Errorf("SHARD is %q: expected a shard number from `gitfleet status`", arguments[0])
+	command := newClientCommand("force-recover", "Continue every shard without the lost nodes, and ban their disks", func(s *session, _ []string) error {
+		if len(lost) == 0 {
+			return errors.New("--lost is missing: expected the names of the nodes whose disks are given up")
 		}
 		if !acceptsDataLoss {
-			return fmt.Errorf(lossFormat+": confirm with --accept-data-loss", shard)
+			return fmt.Errorf("acknowledged writes that only %s store will be lost: confirm with --accept-data-loss", strings.Join(lost, " and "))
 		}
-		if err := send(s.client, s.ctx, uint32(shard)); err != nil {
+		result, err := s.client.ForceRecover(s.ctx, lost...)
+		if err != nil {
 			return err
 		}
-		return s.printDone(result, arguments[0])
+		return s.printResult(result, func(table io.Writer) { printRecoveryResult(table, lost, result) })
 	})
-	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "confirm that acknowledged writes may be lost")
+	command.Args = func(_ *cobra.Command, arguments []string) error {
+		if len(arguments) > 0 {
+			return errors.New("force-recover takes no shard. Name the lost nodes: gitfleet force-recover --lost NODE[,NODE] --accept-data-loss")
+		}
+		return nil
+	}
+	command.Flags().StringSliceVar(&lost, "lost", nil, "names of the nodes whose disks are given up")
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, dataLossUsage)
 	return command
+}
+
+func printRecoveryResult(table io.Writer, lost []string, result *api.RecoveryResult) {
+	fmt.Fprintf(table, "banned disks\t%s\nrecovery id\t%s\n", strings.Join(lost, ","), result.RecoveryID)
+	for _, shard := range result.LostShards {
+		fmt.Fprintf(table, "lost shard\t%d (run `gitfleet recreate-shard %[1]d`)\n", shard)
+	}
+	for _, name := range result.UnreadableRepositories {
+		fmt.Fprintf(table, "unreadable\t%s\n", name)
+	}
+	fmt.Fprintf(table, "\nSet the recovery id as %s in each load balancer. `gitfleet salvage` exports a banned disk.\n", api.RecoveryIDHeader)
 }

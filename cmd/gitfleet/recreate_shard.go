@@ -1,12 +1,27 @@
 package main
 
 import (
-	"github.com/spf13/cobra"
+	"fmt"
+	"strconv"
 
-	"gitfleet/client"
+	"github.com/spf13/cobra"
 )
 
 func newRecreateShardCommand() *cobra.Command {
-	return newDataLossCommand("recreate-shard", "Recreate a shard empty after the loss of all its replicas",
-		"every repository of shard %d, and what forks inherit from them, will be lost", "recreated", (*client.Client).RecreateShard)
+	var acceptsDataLoss bool
+	command := newClientCommand("recreate-shard SHARD", "Recreate a shard empty after the loss of all its replicas", func(s *session, arguments []string) error {
+		shard, err := strconv.ParseUint(arguments[0], 10, 32)
+		if err != nil {
+			return fmt.Errorf("SHARD is %q: expected a shard number from `gitfleet status`", arguments[0])
+		}
+		if !acceptsDataLoss {
+			return fmt.Errorf("every repository of shard %d, and what forks inherit from them, will be lost: confirm with --accept-data-loss", shard)
+		}
+		if err := s.client.RecreateShard(s.ctx, uint32(shard)); err != nil {
+			return err
+		}
+		return s.printDone("recreated", arguments[0])
+	})
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, dataLossUsage)
+	return command
 }

@@ -91,7 +91,8 @@ func (s *Server) validateCall(c *call, route *route) error {
 		return err
 	}
 	// The last surviving node cannot confirm a token, and has to serve the status and the recovery of its shards.
-	isRecoveryRoute := route.class == nil && route.method == http.MethodGet || strings.HasPrefix(route.path, "/v1/cluster/shards/")
+	isRecoveryRoute := route.class == nil && route.method == http.MethodGet || route.path == forceRecoverPath ||
+		strings.HasPrefix(route.path, "/v1/cluster/shards/")
 	if !isRecoveryRoute {
 		token, _ := auth.ParseAuthorization(c.request.Header.Get("Authorization"))
 		if err := s.authority.ConfirmToken(c.ctx, token); err != nil {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"net/http"
 	"strconv"
 
@@ -39,17 +38,11 @@ func (s *Server) removeNode(c *call) error {
 	return s.changeCluster(c, http.StatusNoContent, func() error { return removeNode(c.ctx, c.request.PathValue("node")) })
 }
 
-func (s *Server) forceRecover(c *call) error { return s.recoverShard(c, s.config.Cluster.ForceRecover) }
-
 func (s *Server) recreateShard(c *call) error {
-	return s.recoverShard(c, s.config.Cluster.RecreateShard)
-}
-
-func (s *Server) recoverShard(c *call, operation func(context.Context, model.ShardID) error) error {
 	text, shardCount := c.request.PathValue("shard"), s.config.Directory.GetShardCount()
 	shard, err := strconv.Atoi(text)
 	if err != nil || shard < 0 || shard > shardCount {
 		return status.Errorf(status.Invalid, "shard is %.40q: expected an integer from 0 to %d", text, shardCount)
 	}
-	return s.changeCluster(c, http.StatusNoContent, func() error { return operation(c.ctx, model.ShardID(shard)) })
+	return s.changeCluster(c, http.StatusNoContent, func() error { return s.config.Cluster.RecreateShard(c.ctx, model.ShardID(shard)) })
 }

@@ -28,6 +28,11 @@ func (s *Server) NewMonitorServer() *http.Server {
 func serveHealth(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") }
 
 func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if err := s.checkRecoveryID(request.Header); err != nil { // The monitor server bypasses ServeHTTP.
+		writeJSONError(writer, err)
+		return
+	}
+	s.announceRecoveryID(writer, request)
 	if err := s.config.Network.GetFault(); err != nil {
 		writeJSONError(writer, err)
 		return

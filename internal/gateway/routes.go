@@ -70,7 +70,7 @@ func (s *Server) listRoutes() []route {
 		{"GET", "/v1/cluster/traffic", auth.Administer, s.getTraffic, nil, adminMetrics, ""},
 		{"POST", "/v1/cluster/nodes/{node}/drain", auth.Administer, s.drainNode, nil, adminMetrics, ""},
 		{"DELETE", "/v1/cluster/nodes/{node}", auth.Administer, s.removeNode, nil, adminMetrics, "accept_data_loss"},
-		{"POST", "/v1/cluster/shards/{shard}/force-recover", auth.Administer, s.forceRecover, nil, adminMetrics, ""},
+		{"POST", forceRecoverPath, auth.Administer, s.forceRecover, nil, adminMetrics, "lost accept_data_loss"},
 		{"POST", "/v1/cluster/shards/{shard}/recreate", auth.Administer, s.recreateShard, nil, adminMetrics, ""},
 	}
 }

@@ -45,7 +45,10 @@ type Cluster interface {
 	DrainNode(ctx context.Context, name string) error
 	RemoveNode(ctx context.Context, name string) error
 	ForceRemoveNode(ctx context.Context, name string) error
-	ForceRecover(ctx context.Context, shard model.ShardID) error
+	ForceRecover(ctx context.Context, lostNames []string) error
+	DescribeLosses(ctx context.Context) (*api.RecoveryResult, error)
+	GetRecoveryID() string
+	HasRecovery(id string) bool
 	RecreateShard(ctx context.Context, shard model.ShardID) error
 }
 
@@ -131,6 +134,10 @@ func (s *Server) AbortRequests() { s.http.AbortRequests() }
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if err := s.checkRecoveryID(request.Header); err != nil {
+		writeRefusal(writer, request, err)
+		return
+	}
 	if operation, name, ok := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery); ok {
 		s.adaptGitRequest(writer, request, operation, name)
 		return

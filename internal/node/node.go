@@ -77,14 +77,23 @@ type node struct {
 
 // Run serves until ctx ends or a component fails. It then hands leadership over, finishes the
 // running requests and closes every component.
-func Run(ctx context.Context, config Config) (err error) {
+// A node whose disk is banned only refuses requests until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	err := runComponents(ctx, config)
+	if errors.Is(err, placement.ErrBanned) {
+		return serveBan(ctx, &config, err)
+	}
+	return err
+}
+
+func runComponents(ctx context.Context, config Config) (err error) {
 	n := &node{config: config, failures: make(chan error, 1), fileProbe: health.NewFileProbe()}
 	defer func() {
 		err = errors.Join(err, n.closeComponents())
 		n.auditLog.Flush()
 	}()
 	for _, start := range []func() error{
-		n.applyConfig, func() error { return n.openDataDirectory(ctx) }, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
+		n.applyConfig, n.checkBan, func() error { return n.openDataDirectory(ctx) }, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
 		n.openStorage, n.startWorkers, n.openShards, n.startConnectionProbe, n.startReplication,
 		n.startGateway, n.startHealthMonitor, n.startMonitor, n.startBackgroundMigrations,
 	} {
@@ -99,7 +108,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	case <-ctx.Done():
 	case err = <-n.failures:
 	}
-	n.finishRequests()
+	if errors.Is(err, placement.ErrBanned) {
+		n.stopAfterBan(err)
+	} else {
+		n.finishRequests()
+	}
 	return err
 }
 
@@ -155,7 +168,7 @@ func (n *node) openNetwork() (err error) {
 	keys, _ := n.keys.GetKeyring()
 	n.network, err = transport.NewNetwork(transport.Config{
 		Self: self, Secret: keys.GetNewestKey(api.KeyKindSecret).Secret, ListenAddress: n.config.PeerListenAddress, Resolve: n.directory.ResolveAddress,
-		GetClusterVersion: n.directory.GetClusterVersion, GetClusterID: n.directory.GetClusterID,
+		GetClusterVersion: n.directory.GetClusterVersion, GetClusterID: n.directory.GetHandshakeID,
 	})
 	if err == nil {
 		n.addCloser(n.network.Close)
@@ -219,6 +232,7 @@ func (n *node) openShards() (err error) {
 	n.replicas.RegisterMethods(n.workerMux)
 	n.owner = owner.NewService(owner.Config{
 		Network: n.network, Directory: n.directory, Clock: n.clock, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
+		GetShardEpoch: n.directory.GetShardEpoch,
 		RestoreWindow: n.config.RestoreWindow, UnreachableRetention: n.config.UnreachableRetention, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
 		IsLogBacklogged: n.config.LogOutput.IsBacklogged, AuditLog: n.auditLog,
 	})

@@ -1,5 +1,7 @@
 # Dropped nodes that have removed the survivor keep serving
 
+Superseded by [banned disks](../design/banned-disks.md).
+
 - **Found by** an independent model-run test of the [epoch of a forced removal](forced-removal-revives-dropped-history.md).
 - **Symptom:** Two dropped nodes returned with their data, against the procedure, and removed the dead survivor while the nodes that had joined it were paused.
   60 s after those resumed, the two still served the dropped history. Restarting both together converged, and lost no push of the recovered history.

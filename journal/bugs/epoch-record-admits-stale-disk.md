@@ -1,5 +1,7 @@
 # Stopping a dropped history with the map's epoch record: undone
 
+Superseded by [banned disks](../design/banned-disks.md).
+
 The aim was that [returning nodes](returning-majority.md) learn of a forced recovery from any node, not only from a survivor.
 A separate independent model-run test broke each of three versions on running clusters. No release had any of them.
 

@@ -1,5 +1,7 @@
 # A forced removal revived a dropped history
 
+Superseded by [banned disks](../design/banned-disks.md).
+
 - **Found by** an independent model-run test of forced recovery. 5c1499f has it too.
 - **Symptom:** After a `force-recover`, the survivor failed, and the two dropped nodes returned with their data, against the procedure. The operator removed the survivor
   through them with `--accept-data-loss`. Up to 7 of 8 repositories lost an acknowledged push, although two newer voters kept running.

@@ -1,5 +1,7 @@
 # The map of a lost recovery replaced the running one
 
+Superseded by [banned disks](../design/banned-disks.md).
+
 - **Found by** two independent model-run tests of forced recovery. 5c1499f did not have it.
 - **Symptom:** The survivor of a `force-recover` was lost, and the older disks served again. A node returned with the map of that recovery, which spread at the next restart.
   Moved shards answered 503, no node joined, and no replica was replaced. `remove --accept-data-loss` of the survivor failed for the same reason.

@@ -1,5 +1,7 @@
 # A returning node's placement update crashed the survivor at every start
 
+Superseded by [banned disks](../design/banned-disks.md).
+
 - **Found by** an independent model-run test of forced recovery.
 - **Symptom:** A node that returned after `force-recover` sent changes that named a node of the dropped history. The survivor stored them, and panicked on the missing record.
 - **Cause:** Updates are matched by version number only, and the returning leader had planned on top of both histories.

@@ -1,5 +1,7 @@
 # Two nodes that return after a forced recovery
 
+Superseded by [banned disks](../design/banned-disks.md).
+
 The documents admitted that they form a second majority. A scripted Raft test showed more: they learned the survivor's term from a
 rejection, and elected a leader above it with the dropped log. The script then never became idle.
 

@@ -1,5 +1,7 @@
 # A fork acknowledged a push on a version that a forced recovery had dropped
 
+Superseded by [banned disks](../design/banned-disks.md), from cluster version 5.
+
 The journal admitted it, and an independent model-run test reproduced it: the push became unreadable when the fork's nodes restarted.
 The loss was noticed only when a layer was loaded, and the layer was cached.
 

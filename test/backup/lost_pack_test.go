@@ -1,9 +1,8 @@
 package backup
 
 import (
-	"fmt"
-	"net/http"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,11 +31,7 @@ func TestRestore_namesTheForkThatInheritsALostPack(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 	survivor.Start()
-	for shard := range 2 {
-		testcluster.WaitUntil(t, func() error {
-			return survivor.TryCall(http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/force-recover", shard), nil, nil)
-		})
-	}
+	survivor.ForceRecover(slices.DeleteFunc(slices.Clone(f.Nodes), func(node *testcluster.Node) bool { return node == survivor })...)
 	for _, node := range f.Nodes {
 		if node != survivor {
 			node.RemoveData()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,11 +54,10 @@ func TestRestore_namesTheForksThatInheritFromARecreatedShard(t *testing.T) {
 		node.Start()
 	}
 	testcluster.WaitUntil(t, func() error {
+		// Each request is refused if no shard needs it.
+		_ = f.Nodes[0].TryCall(http.MethodPost, "/v1/cluster/force-recover?accept_data_loss=true&lost="+strings.Join(lostNodes, ","), nil, nil)
 		for shard := range shardCount + 1 {
-			// Each request is refused for a shard that does not need it.
-			for _, action := range []string{"recreate", "force-recover"} {
-				_ = f.Nodes[0].TryCall(http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/%s", shard, action), nil, nil)
-			}
+			_ = f.Nodes[0].TryCall(http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/recreate", shard), nil, nil)
 		}
 		return f.Nodes[0].TryCall(http.MethodGet, "/v1/repos?namespace=team", nil, nil)
 	})

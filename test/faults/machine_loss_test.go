@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/api"
-	"gitfleet/internal/model"
 	"gitfleet/test/faults/checker"
 	"gitfleet/test/testcluster"
 )
@@ -96,7 +95,7 @@ func (h *harness) removeAfterLoss() {
 	h.logf("  the removal took %.2f s", time.Since(start).Seconds())
 	h.checkLiveness(lost)
 	h.waitForThreeCopies(lost)
-	h.startNodes(lost)
+	h.replaceBannedDisks(lost)
 }
 
 // TestLostShardIsRecreated is not among the faults, because it loses acknowledged writes. A new
@@ -115,23 +114,7 @@ func TestLostShardIsRecreated(t *testing.T) {
 	h.members = h.listMembersExcept(lost...)
 	require.NoError(t, h.load.SetURLs(h.listURLs()))
 
-	recoverShard := func(shard uint32) {
-		path := fmt.Sprint("/v1/cluster/shards/", shard)
-		testcluster.WaitUntil(t, func() error {
-			if !slices.ContainsFunc(h.cluster.WaitForStatus(func(*api.Cluster) bool { return true }).UnhealthyShards,
-				func(unhealthy api.UnhealthyShard) bool { return unhealthy.Shard == shard && unhealthy.Leader == "" }) ||
-				survivor.TryCall(http.MethodPost, path+"/recreate", nil, nil) == nil {
-				return nil
-			}
-			return survivor.TryCall(http.MethodPost, path+"/force-recover", nil, nil)
-		})
-	}
-	recoverShard(uint32(model.SystemShard))
-	for _, shard := range survivor.GetStatus().UnhealthyShards {
-		if slices.ContainsFunc(h.members, func(node *testcluster.Node) bool { return slices.Contains(shard.Replicas, node.ID) }) {
-			recoverShard(shard.Shard)
-		}
-	}
+	lostShards := survivor.ForceRecover(lost...).LostShards
 	testcluster.WaitUntil(t, func() error {
 		var removals errgroup.Group // Each waits until no other lost node may have the lost shard.
 		for _, node := range lost {
@@ -141,8 +124,10 @@ func TestLostShardIsRecreated(t *testing.T) {
 		}
 		return removals.Wait()
 	})
-	for shard := range survivor.GetStatus().ShardCount {
-		recoverShard(uint32(shard + 1))
+	for _, shard := range lostShards {
+		testcluster.WaitUntil(t, func() error {
+			return survivor.TryCall(http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/recreate", shard), nil, nil)
+		})
 	}
 	h.stopLoad()
 	h.members = append(h.members, h.cluster.AddNode())

@@ -87,7 +87,7 @@ func (h *harness) removeAfterReturn() {
 	h.removeNode(lost, h.pickNode(lost), true)
 	h.checkLiveness(lost)
 	h.waitForThreeCopies(lost)
-	h.startNodes(lost)
+	h.replaceBannedDisks(lost)
 }
 
 // removeNode repeats the request until gateway accepts it.
@@ -141,5 +141,9 @@ func (h *harness) removeRunningNode() {
 	h.network.setPartition(nil)
 	h.checkLiveness(removed)
 	h.waitForThreeCopies(removed)
-	h.restartAbruptly(removed)
+	if hasSecondFailure {
+		h.replaceBannedDisks(removed)
+	} else {
+		h.restartAbruptly(removed)
+	}
 }

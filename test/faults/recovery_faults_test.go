@@ -2,9 +2,7 @@ package faults
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -45,11 +43,8 @@ func (h *harness) forceRecovery() {
 	lost[1].Kill()
 	rollback.EndPeriod()
 	h.startNodes(survivor)
-	h.recoverLeaderlessShards(survivor)
-	for _, node := range lost {
-		node.RemoveData()
-	}
-	h.startNodes(lost...)
+	h.logf("  force-recover: %+v", survivor.ForceRecover(lost...))
+	h.replaceBannedDisks(lost...)
 	rollback.DeleteParents()
 	h.runLoadFor(2*time.Second, 2*time.Second)
 	h.waitUntilHealthy()
@@ -72,23 +67,17 @@ func (h *harness) selectNamesOn(replicas []*testcluster.Node) func(name string) 
 	return func(name string) bool { return isSelected[model.FindShard(name, shardCount)] }
 }
 
-// recoverLeaderlessShards follows the procedure of docs/recovery.md.
-func (h *harness) recoverLeaderlessShards(node *testcluster.Node) {
-	testcluster.WaitUntil(h.t, func() error {
-		var status api.Cluster
-		if err := node.TryCall(http.MethodGet, "/v1/cluster", nil, &status); err != nil || status.LeaderlessShards+status.UnknownShards == 0 {
-			return err
+// replaceBannedDisks starts nodes on their banned disks, beside the load, and then on empty ones.
+func (h *harness) replaceBannedDisks(nodes ...*testcluster.Node) {
+	for _, node := range nodes {
+		if !node.IsRunning() {
+			node.Start()
 		}
-		var recoveries sync.WaitGroup
-		for _, shard := range status.UnhealthyShards {
-			if shard.Leader == "" {
-				recoveries.Go(func() {
-					err := node.TryCall(http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/force-recover", shard.Shard), nil, nil)
-					h.logf("  force-recover of shard %d: %v", shard.Shard, err)
-				})
-			}
-		}
-		recoveries.Wait()
-		return fmt.Errorf("%d shards were leaderless", status.LeaderlessShards)
-	})
+	}
+	for _, node := range nodes {
+		node.WaitUntilBanned()
+		node.Kill()
+		node.RemoveData()
+	}
+	h.startNodes(nodes...)
 }

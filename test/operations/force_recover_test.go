@@ -1,11 +1,11 @@
 package operations
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"testing"
@@ -108,39 +108,7 @@ func (d *dataLoss) dropWrites(write func()) {
 	d.survivor.Start()
 }
 
-// recoverShard returns once shard has a leader.
-func (d *dataLoss) recoverShard(shard model.ShardID) {
-	testcluster.WaitUntil(d.t, func() error {
-		if !slices.Contains(d.listLeaderlessShards(), shard) {
-			return nil
-		}
-		return d.gateway.TryCall(http.MethodPost, getRecoveryPath(uint32(shard)), nil, nil)
-	})
-}
-
-func (d *dataLoss) listLeaderlessShards() (shards []model.ShardID) {
-	for _, shard := range d.gateway.GetStatus().UnhealthyShards {
-		if shard.Leader == "" {
-			shards = append(shards, model.ShardID(shard.Shard))
-		}
-	}
-	return shards
-}
-
-func (d *dataLoss) recoverAllShards() {
-	testcluster.WaitUntil(d.t, func() error {
-		shards := d.listLeaderlessShards()
-		results := make(chan error)
-		for _, shard := range shards {
-			go func() { results <- d.gateway.TryCall(http.MethodPost, getRecoveryPath(uint32(shard)), nil, nil) }()
-		}
-		var err error
-		for range shards {
-			err = errors.Join(err, errors.New("a shard was leaderless"), <-results)
-		}
-		return err
-	})
-}
+func (d *dataLoss) recoverAllShards() api.RecoveryResult { return d.gateway.ForceRecover(d.lost...) }
 
 // waitForLogLine waits until the log of the survivor matches pattern.
 func (d *dataLoss) waitForLogLine(pattern string) {
@@ -212,13 +180,10 @@ func TestForceRecover_restoresDroppedPins(t *testing.T) {
 		forks[d.forkRepository(dropped, "orphan", d.intactShard)] = tips[chainRoot]
 	})
 
-	// The parents are deleted while the shard of their forks is still unavailable.
-	d.recoverShard(d.rolledBackShard)
-	for _, name := range []string{parent, emptyParent, chainRoot} {
+	d.recoverAllShards()
+	for _, name := range []string{parent, emptyParent, chainRoot, root} {
 		d.gateway.DeleteRepository(name)
 	}
-	d.recoverAllShards()
-	d.gateway.DeleteRepository(root)
 	for name, tip := range forks {
 		d.verifyClone(name, tip)
 	}
@@ -266,31 +231,6 @@ func TestForceRecover_restoresNamespaceRevocation(t *testing.T) {
 	d.gateway.WithToken(valid.Token).Call(http.MethodGet, "/v1/repos/"+name, nil, nil)
 }
 
-func TestForceRecover_replacesHistoryOfReturningReplica(t *testing.T) {
-	d := startDataLoss(t)
-	name := d.createRepository("repository", d.rolledBackShard)
-	d.dropWrites(func() {
-		for range 10 {
-			d.pushCommit(name, 100)
-		}
-	})
-	d.recoverAllShards()
-	tip := d.pushCommit(name, 100)
-	d.lost[1].RemoveData()
-	for _, node := range d.lost {
-		node.Start()
-	}
-	d.WaitUntilBalanced()
-
-	// The replica that returned with its data is the only source of the next recovery.
-	d.survivor.Kill()
-	d.lost[1].Kill()
-	testcluster.WaitUntil(t, func() error {
-		return d.gateway.TryCall(http.MethodPost, getRecoveryPath(uint32(d.rolledBackShard)), nil, nil)
-	})
-	d.verifyClone(name, tip)
-}
-
 func TestForceRecover_separatesHistoriesOfSurvivorsThatNeverMet(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
@@ -308,8 +248,7 @@ func TestForceRecover_separatesHistoriesOfSurvivorsThatNeverMet(t *testing.T) {
 	for _, d.gateway = range []*testcluster.Node{first, second} {
 		c.KillAll()
 		d.gateway.Start()
-		testcluster.WaitUntil(t, func() error { return d.gateway.TryCall(http.MethodGet, "/v1/cluster", nil, nil) })
-		d.recoverAllShards()
+		d.gateway.ForceRecover(slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node == d.gateway })...)
 		tip = d.pushCommit(name, largeFileBytes)
 		var refs api.RefList
 		d.gateway.Call(http.MethodGet, "/v1/repos/"+name+"/refs", nil, &refs)
@@ -318,8 +257,8 @@ func TestForceRecover_separatesHistoriesOfSurvivorsThatNeverMet(t *testing.T) {
 	require.Equal(t, http.StatusConflict, second.Send(http.MethodHead, "/v1/repos/"+name+"/events?cursor="+url.QueryEscape(cursors[0]), nil).StatusCode)
 
 	first.RemoveData()
-	first.Start()
-	stale.Start()
+	stale.RemoveData()
+	startNodes(first, stale)
 	c.WaitUntilBalanced()
 	second.Kill()
 	d.gateway = stale
@@ -338,7 +277,7 @@ func TestForceRecover_replicatesShardAlthoughPackIsLost(t *testing.T) {
 			require.NoError(t, os.Remove(path))
 		}
 	})
-	d.recoverAllShards()
+	require.Equal(t, []string{damaged}, d.recoverAllShards().UnreadableRepositories)
 	for _, node := range d.lost {
 		node.RemoveData()
 		node.Start()
@@ -347,4 +286,26 @@ func TestForceRecover_replicatesShardAlthoughPackIsLost(t *testing.T) {
 	d.waitForLogLine(`lost a pack.* repository=` + damaged)
 	d.survivor.Kill()
 	d.verifyClone(intact, tip)
+}
+
+// A snapshot on a nearly full disk can replace a database with a version that the log never reaches. No replica then has a usable file.
+func TestForceRecover_listsRepositoriesWithoutAUsableDatabase(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{"--checkpoint-bytes=1MiB"}})
+	survivor := c.Nodes[0]
+	d := &dataLoss{Cluster: c, t: t, gateway: survivor, lost: c.Nodes[1:], tree: testcluster.NewWorkTree(t)}
+	damaged, intact := survivor.CreateRepository("team/damaged"), survivor.CreateRepository("team/intact")
+	d.pushCommit(damaged.Name, 100)
+	path := filepath.Join(survivor.DataDirectory, "repos", "1", damaged.ID+".db")
+	testcluster.WaitUntil(t, func() error {
+		d.pushCommit(intact.Name, 200<<10)
+		_, err := os.Stat(path)
+		return err
+	})
+	survivor.Restart()
+	c.WaitUntilHealthy()
+	c.KillAll()
+	require.NoError(t, os.Remove(path))
+	survivor.Start()
+	require.Equal(t, []string{damaged.Name}, d.recoverAllShards().UnreadableRepositories)
 }

@@ -77,6 +77,10 @@ func TestRemove_restoresServiceWithoutPlacementLeader(t *testing.T) {
 	data.pushCommits(gateway.Client)
 
 	lost.Start()
+	lost.WaitUntilBanned()
+	lost.Stop()
+	lost.RemoveData()
+	lost.Start()
 	c.WaitForStatus(func(status *api.Cluster) bool {
 		return len(status.Nodes) == 5 && status.Nodes[lost.Index].LeaderCount > 0
 	})
@@ -190,4 +194,26 @@ func TestRecreateShard_refillsTheSystemShardFromTheCachedMap(t *testing.T) {
 	require.Equal(t, clusterID, c.WaitUntilHealthy().ID)
 	c.AddNode()
 	data.verifyClones(lost[0].Client)
+}
+
+// The paused node may lead a fork's shard behind a partition, so no timeout can replace its answer.
+func TestRemove_reopensNoShardBeforeEveryOtherNodeHasStoredTheEpoch(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 7, ShardCount: 1})
+	data := createDataset(t, c.Nodes[0].Client)
+	status := c.WaitUntilBalanced()
+	bystander := c.GetNode(status.Nodes[slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.ReplicaCount == 0 })].ID)
+	replicas := c.Nodes[0].GetPlacement(data.parents[0]).Replicas
+	lost, first, second := c.GetNode(replicas[0]), c.GetNode(replicas[1]), c.GetNode(replicas[2])
+	for _, node := range []*testcluster.Node{bystander, lost, first, second} {
+		node.Kill()
+	}
+	startNodes(first, second)
+	testcluster.WaitUntil(t, func() error { return first.TryCall(http.MethodGet, "/v1/cluster", nil, nil) })
+	require.ErrorContains(t, first.TryCall(http.MethodDelete, getNodePath(lost)+"?accept_data_loss=true", nil, nil), "node "+bystander.ID+" did not answer")
+	require.Equal(t, 1, first.GetStatus().LeaderlessShards)
+
+	bystander.Start()
+	forceRemoveNode(t, first, lost)
+	data.verifyClones(bystander.Client)
 }

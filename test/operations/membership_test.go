@@ -88,8 +88,12 @@ func TestDrainAndRemove_refuseUnsafeRequests(t *testing.T) {
 	require.Equal(t, http.StatusConflict, node.Send(http.MethodPost, getNodePath(node)+"/drain", nil).StatusCode)
 	require.Equal(t, http.StatusConflict, node.Send(http.MethodDelete, getNodePath(node), nil).StatusCode)
 	require.Equal(t, http.StatusNotFound, node.Send(http.MethodDelete, "/v1/cluster/nodes/unknown", nil).StatusCode)
-	require.Equal(t, http.StatusConflict, node.Send(http.MethodPost, getRecoveryPath(1), nil).StatusCode)
-	require.Equal(t, http.StatusBadRequest, node.Send(http.MethodPost, getRecoveryPath(9), nil).StatusCode)
+	require.Equal(t, http.StatusConflict, node.Send(http.MethodPost, testcluster.GetRecoveryPath(c.Nodes[0]), nil).StatusCode)
+	for query, expected := range map[string]int{
+		"accept_data_loss=true&lost=unknown": http.StatusNotFound, "accept_data_loss=true": http.StatusBadRequest, "lost=n0": http.StatusBadRequest,
+	} {
+		require.Equal(t, expected, node.Send(http.MethodPost, "/v1/cluster/force-recover?"+query, nil).StatusCode, query)
+	}
 	for _, member := range node.GetStatus().Nodes {
 		require.Equal(t, api.NodeLive, member.State)
 	}

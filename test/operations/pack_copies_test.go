@@ -131,9 +131,10 @@ func TestRemove_keepsPacksThatOnlyAStoppedNodeHolds(t *testing.T) {
 func TestForceRecover_restoresLostPacksFromFormerReplica(t *testing.T) {
 	p := startPackCluster(t)
 	stopped := p.leavePacksOnStoppedNode()
-	testcluster.WaitUntil(t, func() error { return p.GetRunningNode().TryCall(http.MethodPost, getRecoveryPath(packShard), nil, nil) })
+	// The removed node is not named, so its disk is not banned.
+	lost := slices.DeleteFunc(slices.Clone(p.Nodes), func(node *testcluster.Node) bool { return node == stopped || node.IsRunning() })
+	require.Contains(t, p.GetRunningNode().ForceRecover(lost...).UnreadableRepositories, p.data.parents[0])
 	p.WaitUntilBalanced()
-	require.Equal(t, http.StatusConflict, p.GetRunningNode().Send(http.MethodPost, getRecoveryPath(packShard), nil).StatusCode)
 
 	expected := listPackNames(stopped)
 	require.NotEmpty(t, expected)

@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,10 +13,6 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
-
-func getRecoveryPath(shard uint32) string {
-	return fmt.Sprintf("/v1/cluster/shards/%d/force-recover", shard)
-}
 
 func TestEmptiedDataDirectory_isRefilledOnEveryNodeInTurn(t *testing.T) {
 	t.Parallel()
@@ -133,9 +128,7 @@ func TestForceRecover_restoresShardsFromOneSurvivor(t *testing.T) {
 	}
 	status := remainingNode.GetStatus()
 	require.Equal(t, 3, status.LeaderlessShards)
-	for _, shard := range status.UnhealthyShards {
-		remainingNode.Call(http.MethodPost, getRecoveryPath(shard.Shard), nil, nil)
-	}
+	remainingNode.Call(http.MethodPost, testcluster.GetRecoveryPath(lost...), nil, nil)
 	data.verifyClones(remainingNode.Client)
 	for _, node := range lost {
 		testcluster.WaitUntil(t, func() error { return remainingNode.TryCall(http.MethodDelete, getNodePath(node), nil, nil) })

@@ -1,13 +1,14 @@
 package operations
 
 import (
-	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
 
@@ -15,15 +16,6 @@ func sendWithKey(t *testing.T, node *testcluster.Node, method, path string) (sta
 	response, err := node.TrySend(method, path, nil, http.Header{api.IdempotencyKeyHeader: {"key"}})
 	require.NoError(t, err)
 	return response.StatusCode
-}
-
-func recoverShardWithKey(t *testing.T, node *testcluster.Node, shard uint32) {
-	testcluster.WaitUntil(t, func() error {
-		if statusCode := sendWithKey(t, node, http.MethodPost, getRecoveryPath(shard)); statusCode != http.StatusNoContent {
-			return fmt.Errorf("the recovery of shard %d got status %d", shard, statusCode)
-		}
-		return nil
-	})
 }
 
 func TestDrainAndRemove_areNotRepeatedAfterTheNodeHasReturned(t *testing.T) {
@@ -51,33 +43,47 @@ func TestDrainAndRemove_areNotRepeatedAfterTheNodeHasReturned(t *testing.T) {
 func TestForceRecover_isNotRepeatedWithItsKey(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 1})
+	survivor, path := c.Nodes[0], testcluster.GetRecoveryPath(c.Nodes[1:]...)
 	c.WaitUntilHealthy()
 	c.Nodes[1].Kill()
 	c.Nodes[2].Kill()
-	for shard := range uint32(2) {
-		recoverShardWithKey(t, c.Nodes[0], shard)
-		require.Equal(t, http.StatusNoContent, sendWithKey(t, c.Nodes[0], http.MethodPost, getRecoveryPath(shard)))
-		require.Equal(t, http.StatusConflict, c.Nodes[0].Send(http.MethodPost, getRecoveryPath(shard), nil).StatusCode)
-	}
-}
-
-func TestForceRecover_isReplayedAfterASuccessWhileShard0HadNoLeader(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{ShardCount: 1})
-	c.WaitUntilHealthy()
-	c.Nodes[1].Kill()
-	c.Nodes[2].Kill()
-	survivor := c.Nodes[0]
-	recoverShardWithKey(t, survivor, 1)
-	require.Equal(t, http.StatusNoContent, sendWithKey(t, survivor, http.MethodPost, getRecoveryPath(1)))
-	survivor.Kill()
-	survivor.Start()
-	testcluster.WaitUntil(t, func() error { return survivor.TryCall(http.MethodGet, "/v1/repos?namespace=team", nil, nil) })
-	recoverShardWithKey(t, survivor, 0)
-	require.Equal(t, http.StatusNoContent, sendWithKey(t, survivor, http.MethodPost, getRecoveryPath(1)))
+	require.Equal(t, http.StatusOK, sendWithKey(t, survivor, http.MethodPost, path))
+	recoveryID := survivor.GetStatus().RecoveryID
 
 	c.Nodes[1].RemoveData()
 	c.Nodes[1].Start()
-	c.Nodes[1].WaitUntilReady()           // Shard 1 adds it although the lost node precedes it among the replicas.
-	recoverShardWithKey(t, c.Nodes[1], 1) // Shard 1 has a leader, so only a replay succeeds.
+	c.Nodes[1].WaitUntilReady() // Shard 1 adds it although the lost node precedes it among the replicas.
+	require.Equal(t, http.StatusOK, sendWithKey(t, c.Nodes[1], http.MethodPost, path))
+	require.Equal(t, http.StatusConflict, survivor.Send(http.MethodPost, path, nil).StatusCode)
+	require.Equal(t, recoveryID, survivor.GetStatus().RecoveryID)
+}
+
+func TestRecreateShard_isReplayedAfterASuccessWhileShard0HadNoLeader(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 7, ShardCount: 1})
+	c.WaitUntilBalanced()
+	// The seventh node has no replica, and keeps the map.
+	status := c.Nodes[0].GetStatus()
+	keeper := c.GetNode(status.Nodes[slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.ReplicaCount == 0 })].ID)
+	emptied := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node == keeper })
+	for _, node := range emptied {
+		node.Kill()
+		node.RemoveData()
+	}
+	startNodes(emptied...)
+	recreateWithKey := func(node *testcluster.Node, shard model.ShardID) {
+		testcluster.WaitUntil(t, func() error {
+			if response, err := node.TrySend(http.MethodPost, getRecreationPath(shard), nil, http.Header{api.IdempotencyKeyHeader: {"key"}}); err != nil {
+				return err
+			} else if response.StatusCode != http.StatusNoContent {
+				return response
+			}
+			return nil
+		})
+	}
+	recreateWithKey(keeper, 1)
+	keeper.Kill()
+	keeper.Start()
+	recreateWithKey(keeper, model.SystemShard)
+	recreateWithKey(emptied[0], 1) // Shard 1 has data, so only a replay succeeds.
 }

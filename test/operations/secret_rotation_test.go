@@ -277,7 +277,7 @@ func TestSecretRotation_recoveryOfSystemShardRevivesNoExpiredToken(t *testing.T)
 	f.distributeFile(0)
 	survivor.Start()
 	admin := survivor.WithToken(f.runCommand("admin-token"))
-	testcluster.WaitUntil(t, func() error { return admin.TryCall(http.MethodPost, getRecoveryPath(0), nil, nil) })
+	admin.ForceRecover(f.Nodes[1:]...)
 	require.Equal(t, http.StatusUnauthorized, survivor.WithToken(oldToken).Send(http.MethodGet, "/v1/cluster", nil).StatusCode)
 }
 

@@ -134,7 +134,8 @@ func TestCommandLineDrainsAndRemovesNode(t *testing.T) {
 	require.Equal(t, "drained n1\n", cli.runCommand("drain", "n1"))
 	require.Equal(t, "removed n1\n", cli.runCommand("remove", "n1"))
 	require.Len(t, runJSON[api.Cluster](cli, "status").Nodes, 3)
-	cli.requireFailure("--accept-data-loss", "force-recover", "1")
+	cli.requireFailure("--accept-data-loss", "force-recover", "--lost=n1")
+	cli.requireFailure("--lost NODE", "force-recover", "1", "--accept-data-loss")
 	cli.requireFailure("--accept-data-loss", "recreate-shard", "1")
 }
 

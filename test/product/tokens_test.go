@@ -73,7 +73,7 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"GET", "/v1/cluster/traffic", nil, administrators, 200},
 		{"POST", "/v1/cluster/nodes/absent/drain", nil, administrators, 404},
 		{"DELETE", "/v1/cluster/nodes/absent", nil, administrators, 404},
-		{"POST", "/v1/cluster/shards/9999/force-recover", nil, administrators, 400},
+		{"POST", "/v1/cluster/force-recover", nil, administrators, 400},
 		{"POST", "/v1/cluster/shards/9999/recreate", nil, administrators, 400},
 		{"GET", "/debug/pprof/heap", nil, administrators, 200},
 		{"POST", path + "/gc", nil, managers, 200},

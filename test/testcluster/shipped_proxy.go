@@ -48,9 +48,16 @@ func StartShippedProxy(t testing.TB, program, pemPath string, targets ...string)
 // ReloadNginx makes an nginx use every server but downTarget, and waits until its old worker has exited.
 func (p *ShippedProxy) ReloadNginx(t testing.TB, downTarget string) {
 	t.Helper()
+	p.ReplaceInNginx(t, downTarget, downTarget+" down")
+}
+
+// ReplaceInNginx reloads an nginx whose initial configuration has replacement instead of text, and waits until its old worker has exited.
+func (p *ShippedProxy) ReplaceInNginx(t testing.TB, text, replacement string) {
+	t.Helper()
+	require.Contains(t, p.process.configuration, text)
 	process := p.process.command.Process
 	exitCount := p.process.countLogMatches("exited with code")
-	p.process.writeConfiguration(t, strings.Replace(p.process.configuration, downTarget, downTarget+" down", 1))
+	p.process.writeConfiguration(t, strings.Replace(p.process.configuration, text, replacement, 1))
 	require.NoError(t, process.Signal(syscall.SIGHUP))
 	WaitUntil(t, func() error {
 		if p.process.countLogMatches("exited with code") == exitCount {

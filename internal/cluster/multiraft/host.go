@@ -227,14 +227,14 @@ func (h *Host) GetGroup(shard model.ShardID) *Group { return (*h.groups.Load())[
 // ListGroups returns the shards that have a replica on this node, in ascending order.
 func (h *Host) ListGroups() []model.ShardID { return slices.Sorted(maps.Keys(*h.groups.Load())) }
 
-// ForceRecover makes a leaderless replica proceed, after about a second, without the voters that
-// do not answer; see core.Replica.ForceRecover. Call it on every surviving replica of shard.
-func (h *Host) ForceRecover(shard model.ShardID) error {
+// ForceRecover makes a leaderless replica proceed, after about a second, with only the voters among
+// survivors; see core.Replica.ForceRecover. Call it on every surviving replica of shard.
+func (h *Host) ForceRecover(shard model.ShardID, survivors ...model.NodeID) error {
 	group := h.GetGroup(shard)
 	if group == nil {
 		return status.Errorf(status.NotFound, "node %v has no replica of shard %d", h.config.Network.Self(), shard)
 	}
-	h.executor.submitAndWait(group.replica.ForceRecover)
+	h.executor.submitAndWait(func() { group.replica.ForceRecover(survivors...) })
 	return nil
 }
 

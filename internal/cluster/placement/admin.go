@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"gitfleet/internal/cluster/placement/plan"
@@ -34,8 +33,12 @@ func retryDuringElection(ctx context.Context, operation func(context.Context) er
 // When ctx ends it returns status.OutcomeUnknown if any attempt may have been applied.
 func retryTransientErrors(ctx context.Context, operation func(context.Context) error) error {
 	code, backoff := status.Unavailable, wait.Backoff{Initial: minActiveInterval, Max: minIdleInterval / 2}
+	var lastErr error
 	for {
 		err := operation(ctx)
+		if lastErr == nil || ctx.Err() == nil { // An attempt that ctx has interrupted does not show the cause.
+			lastErr = err
+		}
 		switch status.GetCode(err) {
 		case status.OutcomeUnknown:
 			code = status.OutcomeUnknown
@@ -44,7 +47,7 @@ func retryTransientErrors(ctx context.Context, operation func(context.Context) e
 			return err
 		}
 		if !backoff.Wait(ctx) {
-			return status.Errorf(code, "stopped retrying: %v", err)
+			return status.Errorf(code, "stopped retrying: %v", lastErr)
 		}
 	}
 }
@@ -85,102 +88,5 @@ func (s *Service) updateNode(name string, change func(*plan.Map, *plan.Node) err
 		}
 		slog.Info("operator changed a node", "peer", name, "draining", node.Draining, "removed", node.Removed)
 		return current.NewUpdate([]plan.Node{node}, nil), nil
-	})
-}
-
-// ForceRecover makes the reachable replicas of a leaderless shard continue without the others,
-// and returns once they have a leader. Writes that only the unreachable replicas had are lost.
-// Of a shard that has a leader, it marks the extents that no reachable replica holds as lost. It refuses
-// if there is none, or if the shard will elect a leader because every replica answers and a voter has data.
-func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
-	ctx = context.WithoutCancel(ctx)
-	view := s.getMap()
-	if int(shard) >= len(view.Shards) {
-		return status.Errorf(status.NotFound, "shard %d does not exist; the last shard is %d", shard, len(view.Shards)-1)
-	}
-	holders := view.Shards[shard].ListHolders()
-	observed := s.observeHolders(ctx, view.Map, shard)
-	survivors := observed.replicas[shard]
-	switch leader := findLeader(survivors); {
-	case leader != nil && !leader.HasAllExtents:
-		_, err := callLeader(ctx, s, shard, acceptExtentLossMethod, s.newReplicaRequest(shard))
-		return err
-	case leader != nil:
-		return status.Errorf(status.Conflict, "shard %d has the leader %s and needs no recovery", shard, s.Directory.GetNodeName(leader.Node))
-	case len(survivors) == len(holders) && slices.ContainsFunc(survivors, func(replica replicaState) bool { return replica.HasData && !replica.IsNonVoter }):
-		return status.Errorf(status.Conflict, "all %d replicas of shard %d are reachable and will elect a leader", len(holders), shard)
-	case !slices.ContainsFunc(survivors, hasData):
-		return cmp.Or(observed.checkHoldersKnown(view.Map, shard),
-			status.Errorf(status.Conflict, "no reachable replica of shard %d has data; recreate-shard makes it usable again, empty", shard))
-	}
-	epoch := s.prepareEpoch(ctx, view.Map, shard)
-	for _, survivor := range survivors {
-		if _, err := forceRecoverMethod.Call(ctx, s.Network.Peer(survivor.Node), s.newReplicaRequest(shard)); err != nil {
-			return err
-		}
-	}
-	return s.waitForRecovery(ctx, view, shard, epoch)
-}
-
-// waitForRecovery returns once shard has a leader again, and requires no extent that only an unreachable replica has.
-func (s *Service) waitForRecovery(ctx context.Context, view *mapView, shard model.ShardID, epoch *epochRequest) error {
-	return retryDuringElection(ctx, func(attemptContext context.Context) (err error) {
-		leader := s.observeLeader(attemptContext, view.Map, shard)
-		// The placement leader can add voters that view lacks.
-		if current := s.getMap(); leader == nil && !slices.Equal(current.Shards[shard].ListHolders(), view.Shards[shard].ListHolders()) {
-			leader = s.observeLeader(attemptContext, current.Map, shard)
-		}
-		switch {
-		case leader == nil:
-			err = status.Errorf(status.OutcomeUnknown, "the recovery of shard %d is still running", shard)
-		case shard == model.SystemShard:
-			_, err = callLeader(attemptContext, s, shard, beginEpochMethod, epoch)
-		case !leader.HasAllExtents:
-			_, err = acceptExtentLossMethod.Call(ctx, s.Network.Peer(leader.Node), s.newReplicaRequest(shard))
-			if status.GetCode(err) == status.Conflict {
-				return nil
-			}
-		}
-		return err
-	})
-}
-
-func (s *Service) observeLeader(ctx context.Context, m *plan.Map, shard model.ShardID) *replicaState {
-	return findLeader(s.observeNodes(ctx, m, m.Shards[shard].ListHolders()).replicas[shard])
-}
-
-func (s *Service) handleAcceptExtentLoss(ctx context.Context, request *replicaRequest) (*empty, error) {
-	lostCount, err := s.Copies.AcceptExtentLoss(ctx, request.Shard)
-	if err == nil && lostCount == 0 {
-		return nil, status.Errorf(status.Conflict, "shard %d has the leader %s, which is copying its missing packs, and needs no recovery", request.Shard, s.Identity.Name)
-	}
-	return &empty{}, err
-}
-
-func (s *Service) handleForceRecover(ctx context.Context, request *replicaRequest) (*empty, error) {
-	// A replica ignores the order until it has itself noticed that its leader or quorum is lost.
-	if err := retryDuringElection(ctx, func(context.Context) error {
-		if group := s.Host.GetGroup(request.Shard); group != nil && group.GetStatus().Leader != 0 {
-			return status.Errorf(status.OutcomeUnknown, "node %s still has a leader of shard %d", s.Identity.Name, request.Shard)
-		}
-		return nil
-	}); err != nil {
-		return nil, err
-	}
-	if request.Shard == model.SystemShard {
-		s.leader.isForced.Store(true)
-	}
-	slog.Warn("forcing recovery without the unreachable voters", "shard", request.Shard)
-	return &empty{}, s.Host.ForceRecover(request.Shard)
-}
-
-func (s *Service) handleBeginEpoch(_ context.Context, request *epochRequest) (*empty, error) {
-	s.leader.isForced.Store(true)
-	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
-		update := current.NewEpoch()
-		if current.ClusterVersion >= model.ClusterVersion3 {
-			update.Retirements = request.Retirements
-		}
-		return update, nil
 	})
 }

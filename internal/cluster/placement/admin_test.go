@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 )
 
@@ -23,7 +22,8 @@ func TestService_checksCommandsAgainstItsOwnState(t *testing.T) {
 			if s.Host.GetGroup(model.SystemShard).GetStatus().Applied == 0 {
 				return errors.New("the replica has applied no entry yet")
 			}
-			_, err := s.handleRecreateReplica(t.Context(), &recreateRequest{})
+			s.Directory.addRecoveries(recoveryRecords{{ID: "id", Members: s.getMap().ListMembers(), Shards: []model.ShardID{model.SystemShard}}})
+			_, err := s.handleRecreateReplica(t.Context(), &recreateRequest{RecoveryID: "id"})
 			return err
 		},
 		"would leave 2 nodes": func() error { return s.DrainNode(t.Context(), services[1].Identity.Name) },
@@ -33,13 +33,4 @@ func TestService_checksCommandsAgainstItsOwnState(t *testing.T) {
 			return assert.Error(t, err) && strings.Contains(err.Error(), expected) || t.Failed()
 		}, time.Minute, time.Millisecond)
 	}
-}
-
-// The placement leader can add voters as soon as a recovered shard has a leader.
-func TestService_WaitForRecovery_countsVotersThatJoinedMeanwhile(t *testing.T) {
-	t.Parallel()
-	s := startSystemShard(t)[0]
-	earlier := *s.getMap().Map
-	earlier.Shards = []plan.Shard{{ID: model.SystemShard, Replicas: []model.NodeID{s.self}}}
-	require.NoError(t, s.waitForRecovery(t.Context(), &mapView{Map: &earlier}, model.SystemShard, &epochRequest{}))
 }

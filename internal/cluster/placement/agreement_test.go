@@ -44,15 +44,6 @@ func TestService_HandleActivateMap_activatesOneOfSeveralPreparedMaps(t *testing.
 	require.ErrorContains(t, err, "belongs to cluster first")
 }
 
-func TestObservation_CheckHoldersKnown_refusesUnansweredCall(t *testing.T) {
-	m := createMap(3)
-	m.Nodes[0].Removed = true
-	answers := []nodeAnswer{{Node: m.Nodes[0].ID}, {Node: m.Nodes[1].ID, IsStopped: true}, {Node: m.Nodes[2].ID}}
-	require.ErrorContains(t, newObservation(m, answers).checkHoldersKnown(m, 1), m.Nodes[2].Name)
-	answers[2].Description = &description{CallerInfo: callerInfo{ClusterID: m.ClusterID}}
-	require.NoError(t, newObservation(m, answers).checkHoldersKnown(m, 1))
-}
-
 func TestService_StopIfDuplicate_findsProcessAtItsAdvertisedAddress(t *testing.T) {
 	t.Parallel()
 	original := startSystemShard(t)[0]

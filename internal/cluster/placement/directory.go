@@ -24,13 +24,14 @@ const (
 
 // Directory is a node's cached copy of the placement map. It is persisted, so that a restarted
 // node finds its peers and routes requests while the system shard has no leader.
-// No safety property depends on its age.
+// No safety property depends on the age of the map. The same file holds the node's recovery records.
 type Directory struct {
 	*versiongate.Gate
 	// rootDirectory holds the cached map and the system shard's checkpoint.
 	rootDirectory string
 	self          model.NodeID
 	view          atomic.Pointer[mapView]
+	recoveries    atomic.Pointer[recoveryView]
 	// needsFullMap is set after an update that was based on another history than view.
 	needsFullMap atomic.Bool
 	// keys is nil without SetKeyWatcher.
@@ -47,9 +48,10 @@ type Directory struct {
 	// pendingRequests is guarded by mutex. It is replaced, never modified.
 	pendingRequests []plan.Request
 
-	saveMutex     sync.Mutex
-	savedVersion  uint64
-	savedRequests []plan.Request
+	saveMutex       sync.Mutex
+	savedVersion    uint64
+	savedRequests   []plan.Request
+	savedRecoveries *recoveryView
 }
 
 var _ model.Directory = (*Directory)(nil)
@@ -77,6 +79,8 @@ func OpenDirectory(dataDirectory string, self model.NodeID, gate *versiongate.Ga
 		return nil, err
 	}
 	d.savedVersion, d.savedRequests, d.pendingRequests = stored.Map.Version, stored.PendingRequests, stored.PendingRequests
+	d.savedRecoveries = newRecoveryView(stored.Recoveries)
+	d.recoveries.Store(d.savedRecoveries)
 	d.setMap(&stored.Map)
 	return d, nil
 }
@@ -200,6 +204,9 @@ func (d *Directory) applyUpdate(update *plan.Update) (affectsSelf bool) {
 	if update.BaseVersion == 0 {
 		d.needsFullMap.Store(false)
 	}
+	if previous.Version == 0 {
+		d.dropForeignRecoveries(next.ClusterID)
+	}
 	d.setMap(next)
 	return slices.ContainsFunc(slices.Concat(previous.localShards, d.view.Load().localShards), func(shard model.ShardID) bool {
 		return next.Shards[shard].Version > previous.Version
@@ -238,17 +245,17 @@ func (d *Directory) saveMap() error {
 	d.saveMutex.Lock()
 	defer d.saveMutex.Unlock()
 	pendingRequests := d.updatePendingRequests()
-	view := d.view.Load()
+	view, recoveries := d.view.Load(), d.getRecoveries()
 	if err := d.RaiseClusterVersion(view.ClusterVersion); err != nil {
 		return err
 	}
-	if view.Version == d.savedVersion && slices.Equal(pendingRequests, d.savedRequests) {
+	if view.Version == d.savedVersion && slices.Equal(pendingRequests, d.savedRequests) && recoveries == d.savedRecoveries {
 		return nil
 	}
-	if err := writeMapFile(d.getCachePath(), &storedMap{Map: *view.Map, PendingRequests: pendingRequests}); err != nil {
+	if err := writeMapFile(d.getCachePath(), &storedMap{Map: *view.Map, PendingRequests: pendingRequests, Recoveries: recoveries.records}); err != nil {
 		return err
 	}
-	d.savedVersion, d.savedRequests = view.Version, pendingRequests
+	d.savedVersion, d.savedRequests, d.savedRecoveries = view.Version, pendingRequests, recoveries
 	return nil
 }
 

@@ -70,6 +70,9 @@ func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) err
 		s.stopIfRejected(err)
 		return err
 	}
+	if err := s.adoptRecoveries(response.Recoveries); err != nil {
+		return err
+	}
 	for _, identity := range response.Announced {
 		s.Directory.recordAnnouncement(identity)
 	}
@@ -88,11 +91,14 @@ func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) err
 }
 
 func (s *Service) handleDiscover(ctx context.Context, caller *callerInfo) (*discoverResponse, error) {
-	if err := s.admitNode(ctx, caller); err != nil {
+	// Only the caller knows whether its disk is empty. It then copies the records, and otherwise stops.
+	if err := s.admitNode(ctx, caller); err != nil && !errors.Is(err, errBannedCaller) {
 		return nil, err
 	}
-	response := &discoverResponse{IsUnconfirmed: !s.keyLease.isValid(time.Now()), PendingRequests: s.Directory.updatePendingRequests()}
 	view := s.getMap()
+	response := &discoverResponse{
+		IsUnconfirmed: !s.keyLease.isValid(time.Now()), PendingRequests: s.Directory.updatePendingRequests(), Recoveries: s.describeRecoveries(caller),
+	}
 	switch {
 	case view.Version == 0 && caller.MapVersion > 0 && s.hasSynced.Load():
 		// This node's seeds had no map. If every seed has lost its disk, only their callers have one.

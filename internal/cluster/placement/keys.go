@@ -163,10 +163,10 @@ func listReplacedKeys(descriptions []*description, kind string) (replaced []stri
 	return replaced
 }
 
-// prepareEpoch precedes the recovery of shard, after which the placement leader would begin a forgotten overlap again.
-func (s *Service) prepareEpoch(ctx context.Context, m *plan.Map, shard model.ShardID) *epochRequest {
+// prepareEpoch precedes a recovery of the system shard, after which the placement leader would begin a forgotten overlap again.
+func (s *Service) prepareEpoch(ctx context.Context, m *plan.Map) *epochRequest {
 	descriptions := []*description{s.describeNode()}
-	if shard != model.SystemShard || expireUnrecordedKeys(descriptions) == nil {
+	if expireUnrecordedKeys(descriptions) == nil {
 		return &epochRequest{}
 	}
 	var members []model.NodeID

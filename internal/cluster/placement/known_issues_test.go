@@ -28,41 +28,6 @@ func TestService_ConfirmKeys_succeedsInHalfOfTheNodesWithoutTheSystemShard(t *te
 	require.ErrorContains(t, err, "reaches too few other nodes")
 }
 
-// The only survivor of that recovery is lost, so the running history of shard 0 is the only one.
-func TestService_discardsTheCachedMapOfALostRecovery(t *testing.T) {
-	t.Parallel()
-	s := startSystemShard(t)[0]
-	cacheRecoveredMap(t, s)
-	knownbug.ExpectFailure(t, "the map of a lost recovery replaces the current one", func(t require.TestingT) {
-		require.Eventually(t, func() bool { return s.getMap().CountEpochs() == 0 }, 5*time.Second, 10*time.Millisecond)
-	})
-}
-
-// The dropped node leads its own shard 0, so its reports succeed. Both services are closed, so only the test runs a round.
-func TestService_adoptsTheRecoveredMapOfASeedBesideItsOwnLeader(t *testing.T) {
-	t.Parallel()
-	seed := startService(t, "seed")
-	require.NoError(t, seed.Close())
-	dropped := startService(t, "dropped", seed.Identity.Address)
-	client, err := NewClient([]byte(t.Name()), []string{dropped.Identity.Address})
-	require.NoError(t, err)
-	defer client.Close()
-	_, err = client.Initialize(newTestContext(t, time.Minute), 1)
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return dropped.Receiver.machine.Load().current.Load().Version > 0 }, time.Minute, 10*time.Millisecond)
-	require.NoError(t, dropped.Close())
-	require.Eventually(t, func() bool { return dropped.sendReport(t.Context()) == nil }, time.Minute, 10*time.Millisecond)
-	cached := dropped.getMap()
-	seed.Receiver.applyUpdate(cached.Apply(cached.NewEpoch()).GetChanges(0))
-
-	dropped.runNodeRound(t.Context())
-	knownbug.ExpectFailure(t, "dropped nodes with their own placement leader ignore the recovered map", func(t require.TestingT) {
-		require.NotZero(t, dropped.getMap().CountEpochs())
-	})
-	require.Eventually(t, func() bool { return dropped.fetchMap(t.Context(), dropped.Network.Seed(seed.Identity.Address)) == nil }, time.Minute, 10*time.Millisecond)
-	require.NotZero(t, dropped.getMap().CountEpochs())
-}
-
 // Node 1 cannot store extents, and its drain begins during a move from node 2 to node 4.
 func TestService_drainsAFailingNodeThatARunningMoveKeeps(t *testing.T) {
 	t.Parallel()

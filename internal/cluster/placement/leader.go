@@ -31,8 +31,6 @@ type leaderState struct {
 
 	// balancedVersion is the last version in which no move was running or needed.
 	balancedVersion atomic.Uint64
-	// isForced is set from the operator's order to continue this node's log until that has the cached map.
-	isForced atomic.Bool
 }
 
 type receivedReport struct {
@@ -86,7 +84,7 @@ func (s *Service) handleReport(ctx context.Context, received *report) (*reportRe
 			return nil, err
 		}
 	}
-	return &reportResponse{Update: s.getMap().GetChanges(received.CallerInfo.MapVersion)}, nil
+	return &reportResponse{Update: s.getMap().GetChanges(received.CallerInfo.MapVersion), Recoveries: s.describeRecoveries(&received.CallerInfo)}, nil
 }
 
 // runLeaderRound commits what the reports imply, and then the next moves.
@@ -126,15 +124,9 @@ func (s *Service) updateMap(build func(current *plan.Map, term uint64) (*plan.Up
 	// The cached map is ahead of the log after initialization and after a forced recovery.
 	machine := s.Receiver.machine.Load()
 	cached, committed := s.getMap(), machine.current.Load()
-	// A dropped history must not continue the versions of the recovered one, because nodes compare only those.
-	if committed.Version > 0 && committed.CountEpochs() < cached.CountEpochs() && !s.leader.isForced.Load() {
-		return status.Errorf(status.Unavailable, "a forced recovery has dropped the history of shard 0 on node %s; "+
-			"start a survivor, or stop the other replicas and force-recover the shard", s.Identity.Name)
-	}
 	if err := proposeUpdate(cached.GetChanges(committed.Version)); err != nil {
 		return err
 	}
-	s.leader.isForced.Store(false)
 	update, err := build(machine.current.Load(), term)
 	if err != nil {
 		return err

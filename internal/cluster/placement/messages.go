@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"time"
+
 	"gitfleet/internal/cluster/multiraft/core"
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/cluster/transport"
@@ -20,10 +22,11 @@ var (
 	prepareMapMethod      = transport.NewMethod[plan.Map, empty](22)
 	activateMapMethod     = transport.NewMethod[activateRequest, empty](23)
 	prepareReplicaMethod  = transport.NewMethod[replicaRequest, empty](24)
-	forceRecoverMethod    = transport.NewMethod[replicaRequest, empty](25)
+	forceRecoverMethod    = transport.NewMethod[forceRequest, empty](25)
 	getCheckpointMethod   = transport.NewMethod[empty, storedMap](31)
 	exemptVoterMethod     = transport.NewMethod[nodeRequest, empty](33)
 	recreateReplicaMethod = transport.NewMethod[recreateRequest, empty](34)
+	storeRecoveriesMethod = transport.NewMethod[nodeRecoveries, empty](38).WithTimeout(callTimeout)
 	// These are called on the delegates of a section, from cluster version 3.
 	forwardReportMethod = transport.NewMethod[report, reportResponse](167)
 	queryNodesMethod    = transport.NewMethod[queryRequest, queryResponse](168).WithTimeout(callTimeout)
@@ -33,6 +36,7 @@ var (
 var (
 	confirmRemovalMethod   = transport.NewMethod[replicaRequest, empty](26)
 	acceptExtentLossMethod = transport.NewMethod[replicaRequest, empty](150).WithTimeout(transport.ShortTimeout)
+	listUnreadableMethod   = transport.NewMethod[replicaRequest, nameList](39).WithTimeout(10 * time.Minute)
 )
 
 // Methods that the placement leader serves.
@@ -59,6 +63,40 @@ type callerInfo struct {
 	PreparedClusterID string `msg:"p,omitempty"`
 	// Keys is empty for release 679e562.
 	Keys nodeKeys `msg:"ks"`
+	// RecoveryIDs has the sorted ids of the caller's recovery records.
+	RecoveryIDs []string `msg:"ri,omitempty"`
+}
+
+// recoveryRecord, from cluster version 5, is one step of a command that gives data up. It bans every disk
+// that lacks it, except those of Members and Emptied.
+type recoveryRecord struct {
+	ID        string         `msg:"i"`
+	ClusterID string         `msg:"c"`
+	Members   []model.NodeID `msg:"m"`
+	// Lost has the last known process of each node that the command has named and has not reached.
+	Lost []plan.Identity `msg:"l,omitempty"`
+	// Emptied has the processes that already ran on a new disk under such a name.
+	Emptied []plan.Identity `msg:"e,omitempty"`
+	// Shards will reopen without the banned disks.
+	Shards []model.ShardID `msg:"s,omitempty"`
+}
+
+// nodeRecoveries has all records of Node.
+type nodeRecoveries struct {
+	Node    plan.Identity    `msg:"n"`
+	Records []recoveryRecord `msg:"r"`
+}
+
+type forceRequest struct {
+	Shard model.ShardID `msg:"s"`
+	// RecoveryID is that of the record which names Shard.
+	RecoveryID string `msg:"ri"`
+	// Survivors are the running holders of Shard.
+	Survivors []model.NodeID `msg:"sv"`
+}
+
+type nameList struct {
+	Names []string `msg:"n"`
 }
 
 // nodeKeys describes a node's keyring.Keyring without its secrets.
@@ -80,6 +118,8 @@ type discoverResponse struct {
 	// IsUnconfirmed is set if the node has no keyLease. Release 5c1499f omits it.
 	IsUnconfirmed   bool           `msg:"k,omitempty"`
 	PendingRequests []plan.Request `msg:"rq,omitempty"`
+	// Recoveries is set if the caller has other records.
+	Recoveries *nodeRecoveries `msg:"rc,omitempty"`
 }
 
 // report is a node's whole input to the placement leader. Each replaces the previous one, so
@@ -108,6 +148,8 @@ type shardVersion struct {
 
 type reportResponse struct {
 	Update *plan.Update `msg:"u"`
+	// Recoveries is set if the caller has other records.
+	Recoveries *nodeRecoveries `msg:"rc,omitempty"`
 }
 
 type epochRequest struct {
@@ -133,12 +175,16 @@ type recreateRequest struct {
 	Shard model.ShardID `msg:"s"`
 	// Voters is set for the one node that creates the group.
 	Voters []model.NodeID `msg:"v"`
+	// RecoveryID is that of the record which names Shard.
+	RecoveryID string `msg:"ri"`
 }
 
 type nodeRequest struct {
 	Name string `msg:"n"`
 	// AcceptsDataLoss is the operator's consent to give up the writes that only the node has.
 	AcceptsDataLoss bool `msg:"l,omitempty"`
+	// RecoveryID, for exemptVoterMethod, is that of the record which names the shards that may proceed without the node.
+	RecoveryID string `msg:"ri,omitempty"`
 }
 
 // statusResponse holds an api.Cluster.
@@ -203,4 +249,6 @@ type storedMap struct {
 	Map      plan.Map      `msg:"m"`
 	// PendingRequests, from cluster version 4, are the idempotency records that no placement leader has stored yet.
 	PendingRequests []plan.Request `msg:"rq,omitempty"`
+	// Recoveries, from cluster version 5, is only in the cached map.
+	Recoveries []recoveryRecord `msg:"rc,omitempty"`
 }

@@ -65,12 +65,16 @@ func (z activateRequest) Msgsize() (s int) {
 func (z *callerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.PreparedClusterID == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.RecoveryIDs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -107,6 +111,14 @@ func (z *callerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Keys")
 			return
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "ri"
+			o = append(o, 0xa2, 0x72, 0x69)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RecoveryIDs)))
+			for za0001 := range z.RecoveryIDs {
+				o = msgp.AppendString(o, z.RecoveryIDs[za0001])
+			}
 		}
 	}
 	return
@@ -180,6 +192,25 @@ func (z *callerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Keys")
 				return
 			}
+		case "ri":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecoveryIDs")
+				return
+			}
+			if cap(z.RecoveryIDs) >= int(zb0004) {
+				z.RecoveryIDs = (z.RecoveryIDs)[:zb0004]
+			} else {
+				z.RecoveryIDs = make([]string, zb0004)
+			}
+			for za0001 := range z.RecoveryIDs {
+				z.RecoveryIDs[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RecoveryIDs", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -194,7 +225,10 @@ func (z *callerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *callerInfo) Msgsize() (s int) {
-	s = 1 + 2 + z.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size + 3 + msgp.Uint8Size + 3 + msgp.Uint8Size + 2 + msgp.StringPrefixSize + len(z.PreparedClusterID) + 3 + z.Keys.Msgsize()
+	s = 1 + 2 + z.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size + 3 + msgp.Uint8Size + 3 + msgp.Uint8Size + 2 + msgp.StringPrefixSize + len(z.PreparedClusterID) + 3 + z.Keys.Msgsize() + 3 + msgp.ArrayHeaderSize
+	for za0001 := range z.RecoveryIDs {
+		s += msgp.StringPrefixSize + len(z.RecoveryIDs[za0001])
+	}
 	return
 }
 
@@ -451,8 +485,8 @@ func (z *description) Msgsize() (s int) {
 func (z *discoverResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.IsUnconfirmed == false {
 		zb0001Len--
@@ -461,6 +495,10 @@ func (z *discoverResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.PendingRequests == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Recoveries == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -502,6 +540,32 @@ func (z *discoverResponse) MarshalMsg(b []byte) (o []byte, err error) {
 				if err != nil {
 					err = msgp.WrapError(err, "PendingRequests", za0002)
 					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "rc"
+			o = append(o, 0xa2, 0x72, 0x63)
+			if z.Recoveries == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "n"
+				o = append(o, 0x82, 0xa1, 0x6e)
+				o, err = z.Recoveries.Node.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recoveries", "Node")
+					return
+				}
+				// string "r"
+				o = append(o, 0xa1, 0x72)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Recoveries.Records)))
+				for za0003 := range z.Recoveries.Records {
+					o, err = z.Recoveries.Records[za0003].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Recoveries", "Records", za0003)
+						return
+					}
 				}
 			}
 		}
@@ -588,6 +652,65 @@ func (z *discoverResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "rc":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Recoveries = nil
+			} else {
+				if z.Recoveries == nil {
+					z.Recoveries = new(nodeRecoveries)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recoveries")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Recoveries")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "n":
+						bts, err = z.Recoveries.Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recoveries", "Node")
+							return
+						}
+					case "r":
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recoveries", "Records")
+							return
+						}
+						if cap(z.Recoveries.Records) >= int(zb0005) {
+							z.Recoveries.Records = (z.Recoveries.Records)[:zb0005]
+						} else {
+							z.Recoveries.Records = make([]recoveryRecord, zb0005)
+						}
+						for za0003 := range z.Recoveries.Records {
+							bts, err = z.Recoveries.Records[za0003].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Recoveries", "Records", za0003)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recoveries")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -615,6 +738,15 @@ func (z *discoverResponse) Msgsize() (s int) {
 	s += 2 + msgp.BoolSize + 3 + msgp.ArrayHeaderSize
 	for za0002 := range z.PendingRequests {
 		s += z.PendingRequests[za0002].Msgsize()
+	}
+	s += 3
+	if z.Recoveries == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + z.Recoveries.Node.Msgsize() + 2 + msgp.ArrayHeaderSize
+		for za0003 := range z.Recoveries.Records {
+			s += z.Recoveries.Records[za0003].Msgsize()
+		}
 	}
 	return
 }
@@ -760,6 +892,100 @@ func (z *epochRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *forceRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "s"
+	o = append(o, 0x83, 0xa1, 0x73)
+	o = msgp.AppendUint32(o, uint32(z.Shard))
+	// string "ri"
+	o = append(o, 0xa2, 0x72, 0x69)
+	o = msgp.AppendString(o, z.RecoveryID)
+	// string "sv"
+	o = append(o, 0xa2, 0x73, 0x76)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Survivors)))
+	for za0001 := range z.Survivors {
+		o = msgp.AppendUint64(o, uint64(z.Survivors[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *forceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "s":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shard")
+					return
+				}
+				z.Shard = model.ShardID(zb0002)
+			}
+		case "ri":
+			z.RecoveryID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecoveryID")
+				return
+			}
+		case "sv":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Survivors")
+				return
+			}
+			if cap(z.Survivors) >= int(zb0003) {
+				z.Survivors = (z.Survivors)[:zb0003]
+			} else {
+				z.Survivors = make([]model.NodeID, zb0003)
+			}
+			for za0001 := range z.Survivors {
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Survivors", za0001)
+						return
+					}
+					z.Survivors[za0001] = model.NodeID(zb0004)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *forceRequest) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint32Size + 3 + msgp.StringPrefixSize + len(z.RecoveryID) + 3 + msgp.ArrayHeaderSize + (len(z.Survivors) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *keyList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -853,6 +1079,77 @@ func (z *keyList) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.IDs[za0001])
 	}
 	s += 2 + msgp.ArrayHeaderSize + (len(z.OverlapSeconds) * (msgp.Int64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *nameList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "n"
+	o = append(o, 0x81, 0xa1, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
+	for za0001 := range z.Names {
+		o = msgp.AppendString(o, z.Names[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *nameList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "n":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names")
+				return
+			}
+			if cap(z.Names) >= int(zb0002) {
+				z.Names = (z.Names)[:zb0002]
+			} else {
+				z.Names = make([]string, zb0002)
+			}
+			for za0001 := range z.Names {
+				z.Names[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Names", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *nameList) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Names {
+		s += msgp.StringPrefixSize + len(z.Names[za0001])
+	}
 	return
 }
 
@@ -1105,15 +1402,107 @@ func (z *nodeKeys) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *nodeRecoveries) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "n"
+	o = append(o, 0x82, 0xa1, 0x6e)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "r"
+	o = append(o, 0xa1, 0x72)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0001 := range z.Records {
+		o, err = z.Records[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *nodeRecoveries) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "n":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "r":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records")
+				return
+			}
+			if cap(z.Records) >= int(zb0002) {
+				z.Records = (z.Records)[:zb0002]
+			} else {
+				z.Records = make([]recoveryRecord, zb0002)
+			}
+			for za0001 := range z.Records {
+				bts, err = z.Records[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *nodeRecoveries) Msgsize() (s int) {
+	s = 1 + 2 + z.Node.Msgsize() + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Records {
+		s += z.Records[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z nodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
 	_ = zb0001Mask
 	if z.AcceptsDataLoss == false {
 		zb0001Len--
 		zb0001Mask |= 0x2
+	}
+	if z.RecoveryID == "" {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1127,6 +1516,11 @@ func (z nodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "l"
 			o = append(o, 0xa1, 0x6c)
 			o = msgp.AppendBool(o, z.AcceptsDataLoss)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "ri"
+			o = append(o, 0xa2, 0x72, 0x69)
+			o = msgp.AppendString(o, z.RecoveryID)
 		}
 	}
 	return
@@ -1162,6 +1556,12 @@ func (z *nodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AcceptsDataLoss")
 				return
 			}
+		case "ri":
+			z.RecoveryID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecoveryID")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1176,7 +1576,7 @@ func (z *nodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z nodeRequest) Msgsize() (s int) {
-	s = 1 + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.BoolSize
+	s = 1 + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.BoolSize + 3 + msgp.StringPrefixSize + len(z.RecoveryID)
 	return
 }
 
@@ -1328,11 +1728,223 @@ func (z *queryResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Lost == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Emptied == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Shards == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "i"
+		o = append(o, 0xa1, 0x69)
+		o = msgp.AppendString(o, z.ID)
+		// string "c"
+		o = append(o, 0xa1, 0x63)
+		o = msgp.AppendString(o, z.ClusterID)
+		// string "m"
+		o = append(o, 0xa1, 0x6d)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+		for za0001 := range z.Members {
+			o = msgp.AppendUint64(o, uint64(z.Members[za0001]))
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+			for za0002 := range z.Lost {
+				o, err = z.Lost[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Emptied)))
+			for za0003 := range z.Emptied {
+				o, err = z.Emptied[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Emptied", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "s"
+			o = append(o, 0xa1, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+			for za0004 := range z.Shards {
+				o = msgp.AppendUint32(o, uint32(z.Shards[za0004]))
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "i":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "c":
+			z.ClusterID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterID")
+				return
+			}
+		case "m":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Members")
+				return
+			}
+			if cap(z.Members) >= int(zb0002) {
+				z.Members = (z.Members)[:zb0002]
+			} else {
+				z.Members = make([]model.NodeID, zb0002)
+			}
+			for za0001 := range z.Members {
+				{
+					var zb0003 uint64
+					zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Members", za0001)
+						return
+					}
+					z.Members[za0001] = model.NodeID(zb0003)
+				}
+			}
+		case "l":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+			if cap(z.Lost) >= int(zb0004) {
+				z.Lost = (z.Lost)[:zb0004]
+			} else {
+				z.Lost = make([]plan.Identity, zb0004)
+			}
+			for za0002 := range z.Lost {
+				bts, err = z.Lost[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0002)
+					return
+				}
+			}
+		case "e":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Emptied")
+				return
+			}
+			if cap(z.Emptied) >= int(zb0005) {
+				z.Emptied = (z.Emptied)[:zb0005]
+			} else {
+				z.Emptied = make([]plan.Identity, zb0005)
+			}
+			for za0003 := range z.Emptied {
+				bts, err = z.Emptied[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Emptied", za0003)
+					return
+				}
+			}
+		case "s":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards")
+				return
+			}
+			if cap(z.Shards) >= int(zb0006) {
+				z.Shards = (z.Shards)[:zb0006]
+			} else {
+				z.Shards = make([]model.ShardID, zb0006)
+			}
+			for za0004 := range z.Shards {
+				{
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shards", za0004)
+						return
+					}
+					z.Shards[za0004] = model.ShardID(zb0007)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *recoveryRecord) Msgsize() (s int) {
+	s = 1 + 2 + msgp.StringPrefixSize + len(z.ID) + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize
+	for za0002 := range z.Lost {
+		s += z.Lost[za0002].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0003 := range z.Emptied {
+		s += z.Emptied[za0003].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *recreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "s"
-	o = append(o, 0x82, 0xa1, 0x73)
+	o = append(o, 0x83, 0xa1, 0x73)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	// string "v"
 	o = append(o, 0xa1, 0x76)
@@ -1340,6 +1952,9 @@ func (z *recreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Voters {
 		o = msgp.AppendUint64(o, uint64(z.Voters[za0001]))
 	}
+	// string "ri"
+	o = append(o, 0xa2, 0x72, 0x69)
+	o = msgp.AppendString(o, z.RecoveryID)
 	return
 }
 
@@ -1394,6 +2009,12 @@ func (z *recreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Voters[za0001] = model.NodeID(zb0004)
 				}
 			}
+		case "ri":
+			z.RecoveryID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecoveryID")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1408,7 +2029,7 @@ func (z *recreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *recreateRequest) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size))
+	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + 3 + msgp.StringPrefixSize + len(z.RecoveryID)
 	return
 }
 
@@ -2115,16 +2736,55 @@ func (z *report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *reportResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "u"
-	o = append(o, 0x81, 0xa1, 0x75)
-	if z.Update == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Update.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Update")
-			return
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Recoveries == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "u"
+		o = append(o, 0xa1, 0x75)
+		if z.Update == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Update.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Update")
+				return
+			}
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "rc"
+			o = append(o, 0xa2, 0x72, 0x63)
+			if z.Recoveries == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "n"
+				o = append(o, 0x82, 0xa1, 0x6e)
+				o, err = z.Recoveries.Node.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recoveries", "Node")
+					return
+				}
+				// string "r"
+				o = append(o, 0xa1, 0x72)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Recoveries.Records)))
+				for za0001 := range z.Recoveries.Records {
+					o, err = z.Recoveries.Records[za0001].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Recoveries", "Records", za0001)
+						return
+					}
+				}
+			}
 		}
 	}
 	return
@@ -2165,6 +2825,65 @@ func (z *reportResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "rc":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Recoveries = nil
+			} else {
+				if z.Recoveries == nil {
+					z.Recoveries = new(nodeRecoveries)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recoveries")
+					return
+				}
+				for zb0002 > 0 {
+					zb0002--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Recoveries")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "n":
+						bts, err = z.Recoveries.Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recoveries", "Node")
+							return
+						}
+					case "r":
+						var zb0003 uint32
+						zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recoveries", "Records")
+							return
+						}
+						if cap(z.Recoveries.Records) >= int(zb0003) {
+							z.Recoveries.Records = (z.Recoveries.Records)[:zb0003]
+						} else {
+							z.Recoveries.Records = make([]recoveryRecord, zb0003)
+						}
+						for za0001 := range z.Recoveries.Records {
+							bts, err = z.Recoveries.Records[za0001].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Recoveries", "Records", za0001)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recoveries")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2184,6 +2903,15 @@ func (z *reportResponse) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Update.Msgsize()
+	}
+	s += 3
+	if z.Recoveries == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + z.Recoveries.Node.Msgsize() + 2 + msgp.ArrayHeaderSize
+		for za0001 := range z.Recoveries.Records {
+			s += z.Recoveries.Records[za0001].Msgsize()
+		}
 	}
 	return
 }
@@ -2309,12 +3037,16 @@ func (z *statusResponse) Msgsize() (s int) {
 func (z *storedMap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.PendingRequests == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Recoveries == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2343,6 +3075,18 @@ func (z *storedMap) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.PendingRequests[za0001].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "PendingRequests", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "rc"
+			o = append(o, 0xa2, 0x72, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Recoveries)))
+			for za0002 := range z.Recoveries {
+				o, err = z.Recoveries[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recoveries", za0002)
 					return
 				}
 			}
@@ -2400,6 +3144,25 @@ func (z *storedMap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "rc":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recoveries")
+				return
+			}
+			if cap(z.Recoveries) >= int(zb0003) {
+				z.Recoveries = (z.Recoveries)[:zb0003]
+			} else {
+				z.Recoveries = make([]recoveryRecord, zb0003)
+			}
+			for za0002 := range z.Recoveries {
+				bts, err = z.Recoveries[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recoveries", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2417,6 +3180,10 @@ func (z *storedMap) Msgsize() (s int) {
 	s = 1 + 2 + z.Position.Msgsize() + 2 + z.Map.Msgsize() + 3 + msgp.ArrayHeaderSize
 	for za0001 := range z.PendingRequests {
 		s += z.PendingRequests[za0001].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0002 := range z.Recoveries {
+		s += z.Recoveries[za0002].Msgsize()
 	}
 	return
 }

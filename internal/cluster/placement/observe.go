@@ -32,8 +32,6 @@ type observation struct {
 	retirements    map[string]int64
 	// now is the time with which retirements are compared, in Unix milliseconds.
 	now int64
-	// isStopped is set for a node on whose address no process listens.
-	isStopped map[model.NodeID]bool
 	// faults has the reason of each node that refuses calls.
 	faults map[model.NodeID]string
 	// hasFailed is set for a node that did not respond if its machine or its replica peers confirm that
@@ -46,17 +44,6 @@ type observation struct {
 // observeNodes asks nodes, which must be in m, for the state of their replicas.
 func (s *Service) observeNodes(ctx context.Context, m *plan.Map, nodes []model.NodeID) *observation {
 	return newObservation(m, s.queryNodes(ctx, m, nodes))
-}
-
-// observeHolders is observeNodes for the holders of shard, with the full timeout for each. A recovery
-// discards the data of a node that it overlooks, and without a placement leader the map's liveness is outdated.
-func (s *Service) observeHolders(ctx context.Context, m *plan.Map, shard model.ShardID) *observation {
-	allLive := *m
-	allLive.Nodes = slices.Clone(m.Nodes)
-	for index := range allLive.Nodes {
-		allLive.Nodes[index].Liveness = plan.Live
-	}
-	return s.observeNodes(ctx, &allLive, m.Shards[shard].ListHolders())
 }
 
 func (s *Service) queryNodes(ctx context.Context, m *plan.Map, nodes []model.NodeID) []nodeAnswer {
@@ -92,7 +79,7 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 	observed := &observation{
 		responded: map[model.NodeID]bool{}, supportedVersions: map[model.NodeID]model.ClusterVersion{}, keys: map[model.NodeID]nodeKeys{},
 		faults: map[model.NodeID]string{}, hasFailed: map[model.NodeID]bool{}, replicas: make([][]replicaState, len(m.Shards)),
-		clusterVersion: m.ClusterVersion, retirements: maps.Clone(m.Retirements), isStopped: map[model.NodeID]bool{},
+		clusterVersion: m.ClusterVersion, retirements: maps.Clone(m.Retirements),
 	}
 	votes := livenessVotes{}
 	for _, answer := range answers {
@@ -114,7 +101,6 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 	for _, answer := range answers {
 		if !observed.responded[answer.Node] {
 			observed.faults[answer.Node] = answer.Fault
-			observed.isStopped[answer.Node] = answer.IsStopped
 			observed.hasFailed[answer.Node] = answer.Description != nil || answer.Fault != "" || answer.IsStopped || votes[answer.Node] < 0
 		}
 	}

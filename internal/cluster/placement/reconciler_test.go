@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -152,7 +153,7 @@ func TestService_RecreateShard_refusesIfAnyHolderHasData(t *testing.T) {
 	holders := []model.NodeID{running.self}
 	for _, shard := range []plan.Shard{{Replicas: holders}, {Leaving: holders}} {
 		changed := *running.getMap().Map
-		changed.Shards = []plan.Shard{shard}
+		changed.Shards, changed.Version = []plan.Shard{shard}, math.MaxUint64 // No node has a newer map.
 		s := &Service{Config: Config{Network: running.Network, Directory: openTestDirectory(t, t.TempDir(), running.self)}}
 		s.Directory.view.Store(&mapView{Map: &changed})
 		require.ErrorContains(t, s.RecreateShard(t.Context(), model.SystemShard), "has data of shard")

@@ -5,38 +5,44 @@ import (
 	"log/slog"
 	"slices"
 
-	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
 
-// RecreateShard starts an empty history for a shard of which no reachable replica has data, and
-// returns once it has a leader. The system shard is refilled from that leader's cached map.
+// RecreateShard starts an empty history for a shard of which no replica has data, and returns once it has a
+// leader. It bans the former disks of its holders. The system shard is refilled from that leader's cached map.
 func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stepTimeout)
 	defer cancel()
-	view := s.getMap()
-	if int(shard) >= len(view.Shards) {
-		return status.Errorf(status.NotFound, "shard %d does not exist; the last shard is %d", shard, len(view.Shards)-1)
+	if shardCount := len(s.getMap().Shards); int(shard) >= shardCount {
+		return status.Errorf(status.NotFound, "shard %d does not exist; the last shard is %d", shard, shardCount-1)
 	}
-	observed := s.observeHolders(ctx, view.Map, shard)
-	for _, replica := range observed.replicas[shard] {
+	surveyed := s.surveyNodes(ctx, nil)
+	for _, replica := range surveyed.listRunningHolders(shard) {
 		if replica.HasData {
 			return s.newHasDataError(replica.Node, shard)
 		}
 	}
-	voters := slices.DeleteFunc(slices.Clone(view.Shards[shard].Replicas), func(node model.NodeID) bool { return !observed.responded[node] })
+	record := &surveyed.view.Shards[shard]
+	voters := slices.DeleteFunc(slices.Clone(record.Replicas), func(node model.NodeID) bool { return !surveyed.responded[node] })
 	if len(voters) == 0 {
 		return status.Errorf(status.Conflict, "no node of shard %d is reachable; remove its nodes with --accept-data-loss, or start them on empty disks", shard)
 	}
-	if err := observed.checkHoldersKnown(view.Map, shard); err != nil {
+	if err := s.checkSurvivors(surveyed); err != nil {
 		return err
 	}
-	epoch := s.prepareEpoch(ctx, view.Map, shard)
+	surveyed.lost = record.ListHolders()
+	if err := s.announceEpochs(ctx, surveyed, []model.ShardID{shard}); err != nil {
+		return err
+	}
+	var epoch *epochRequest
+	if shard == model.SystemShard {
+		epoch = s.prepareEpoch(ctx, surveyed.view.Map)
+	}
 	// The first voter creates the group, after the others have dropped what a snapshot or a damaged
 	// log left behind. They then catch up like any empty disk.
 	for index, node := range slices.Backward(voters) {
-		request := &recreateRequest{Shard: shard}
+		request := &recreateRequest{Shard: shard, RecoveryID: surveyed.recoveryIDs[shard]}
 		if index == 0 {
 			request.Voters = voters
 		}
@@ -47,18 +53,16 @@ func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error 
 			return err
 		}
 	}
-	return s.waitForRecovery(ctx, view, shard, epoch)
-}
-
-// checkHoldersKnown returns status.Conflict if a holder of shard may be running with data that o lacks.
-func (o *observation) checkHoldersKnown(m *plan.Map, shard model.ShardID) error {
-	for _, holder := range m.Shards[shard].ListHolders() {
-		if node := m.GetNode(holder); !o.responded[holder] && !o.isStopped[holder] && !node.Removed {
-			return status.Errorf(status.Conflict, "node %s did not answer as a member of this cluster, and may have data of shard %d; "+
-				"repeat the command when it answers. If its disk is lost, remove it, or start it on an empty disk", node.Name, shard)
+	return retryDuringElection(ctx, func(ctx context.Context) (err error) {
+		view := s.getMap()
+		if findLeader(s.observeNodes(ctx, view.Map, view.Shards[shard].ListHolders()).replicas[shard]) == nil {
+			return status.Errorf(status.OutcomeUnknown, "the recreated shard %d has no leader yet", shard)
 		}
-	}
-	return nil
+		if epoch != nil {
+			_, err = callLeader(ctx, s, shard, beginEpochMethod, epoch)
+		}
+		return err
+	})
 }
 
 func (s *Service) newHasDataError(node model.NodeID, shard model.ShardID) error {
@@ -66,6 +70,9 @@ func (s *Service) newHasDataError(node model.NodeID, shard model.ShardID) error 
 }
 
 func (s *Service) handleRecreateReplica(_ context.Context, request *recreateRequest) (*empty, error) {
+	if err := s.checkAnnounced(request.RecoveryID, request.Shard); err != nil {
+		return nil, err
+	}
 	unlock, err := s.lockShard(request.Shard)
 	if err != nil {
 		return nil, err

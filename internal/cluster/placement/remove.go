@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,7 +26,8 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 	var blocked []model.ShardID
 	err := retryTransientErrors(ctx, func(ctx context.Context) error {
 		if !isAnswering {
-			blocked = s.findBlockedShards(ctx, node, false)
+			view := s.getMap()
+			blocked = listBlockedShards(view.Map, node, s.observeNodes(ctx, view.Map, listReplicaPeers(view.Map, node)), false)
 		}
 		if len(blocked) > 0 {
 			return status.Errorf(status.Unavailable, "%s wait for node %s", describeShards(blocked), name)
@@ -36,45 +38,68 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 	if len(blocked) > 0 {
 		return status.Errorf(status.Conflict, "%s wait for node %s: another of their replicas restarted or was down when it failed, so it may have "+
 			"the only copy of acknowledged writes. Start it. If its disk is lost, remove it with --accept-data-loss (accept_data_loss=true), "+
-			"which loses writes only if another disk is damaged, was restored from an old copy, or was dropped by force-recover", describeShards(blocked), name)
+			"which bans that disk, and loses writes only if another one is damaged or was restored from an old copy", describeShards(blocked), name)
 	}
 	return err
 }
 
-// ForceRemoveNode removes a node and gives up the writes that only it has. It returns once every shard
-// that has another copy has resumed without the node. That includes the system shard, so it needs no placement leader at first.
+// ForceRemoveNode removes a node, and bans its disk unless it answers. It returns once every shard that has another copy
+// has resumed without the node. That includes the system shard, so it needs no placement leader at first.
 // The exemption is not stored in the map, because it must not apply to a later restart.
 func (s *Service) ForceRemoveNode(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
 	defer cancel()
 	node, request := model.NewNodeID(name), &nodeRequest{Name: name, AcceptsDataLoss: true}
-	isAnswering := s.isAnswering(ctx, node)
-	return retryTransientErrors(ctx, func(ctx context.Context) error {
+	first := s.surveyNodes(ctx, []model.NodeID{node})
+	isUnreachable := first.view.GetNode(node) != nil && !first.responded[node]
+	return retryTransientErrors(ctx, func(ctx context.Context) (err error) {
 		var blocked []model.ShardID
-		if !isAnswering {
-			blocked = s.findBlockedShards(ctx, node, true)
+		if isUnreachable {
+			if blocked, err = s.resumeShardsWithout(ctx, s.repeatSurvey(ctx, first), name); err != nil {
+				return err
+			}
 		}
-		if len(blocked) > 0 {
-			ctx, cancel := context.WithTimeout(ctx, callTimeout)
-			defer cancel()
-			exemptVoterMethod.CallEach(ctx, s.Network, listReplicaPeers(s.getMap().Map, node), request)
-		}
-		_, err := callLeader(ctx, s, model.SystemShard, removeNodeMethod, request)
+		_, err = callLeader(ctx, s, model.SystemShard, removeNodeMethod, request)
 		if len(blocked) == 0 || err != nil && !isUnanswered(err) {
 			return err
 		}
 		return status.Errorf(status.OutcomeUnknown, "%s have not resumed without node %s; start their other nodes and repeat the removal, "+
-			"or remove those too, or use force-recover", describeShards(blocked), name)
+			"or use force-recover", describeShards(blocked), name)
 	})
+}
+
+// resumeShardsWithout bans the disk of the named node, and orders the shards that wait for it to proceed. It returns those.
+func (s *Service) resumeShardsWithout(ctx context.Context, surveyed *survey, name string) ([]model.ShardID, error) {
+	node, survivorErr := model.NewNodeID(name), s.checkSurvivors(surveyed)
+	// The ban does not wait for every node, so that concurrent removals do not wait for each other's. But a node that is
+	// cut off must ban no other, and at cluster version 4 a silent node may run a release that cannot store a ban.
+	hasMajority := 2*len(surveyed.responded) > len(s.listSurvivors(surveyed))
+	if survivorErr == nil || hasMajority && s.Directory.GetClusterVersion() >= model.ClusterVersion5 {
+		if err := s.banDisks(ctx, surveyed, slices.Collect(maps.Keys(surveyed.responded))); err != nil {
+			return nil, err
+		}
+	}
+	blocked := listBlockedShards(surveyed.view.Map, node, surveyed.observation, true)
+	if len(blocked) == 0 {
+		return nil, nil
+	}
+	if survivorErr != nil {
+		return nil, status.Errorf(status.OutcomeUnknown, "%s wait for node %s, but %v", describeShards(blocked), name, survivorErr)
+	}
+	if err := s.announceEpochs(ctx, surveyed, blocked); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	peers := slices.DeleteFunc(listReplicaPeers(surveyed.view.Map, node), func(peer model.NodeID) bool { return !surveyed.responded[peer] })
+	for _, recoveryID := range slices.Compact(slices.Sorted(maps.Values(surveyed.recoveryIDs))) {
+		exemptVoterMethod.CallEach(ctx, s.Network, peers, &nodeRequest{Name: name, AcceptsDataLoss: true, RecoveryID: recoveryID})
+	}
+	return blocked, nil
 }
 
 func describeShards(shards []model.ShardID) string {
 	return fmt.Sprintf("%d shards %v", len(shards), shards[:min(len(shards), maxListedShards)])
-}
-
-func (s *Service) findBlockedShards(ctx context.Context, node model.NodeID, omitsLostShards bool) []model.ShardID {
-	view := s.getMap()
-	return listBlockedShards(view.Map, node, s.observeNodes(ctx, view.Map, listReplicaPeers(view.Map, node)), omitsLostShards)
 }
 
 // listReplicaPeers returns the other holders of the shards of node.
@@ -124,7 +149,7 @@ func (s *Service) isAnswering(ctx context.Context, node model.NodeID) bool {
 // handleExemptVoter lets the local replicas proceed without the node of request.
 func (s *Service) handleExemptVoter(_ context.Context, request *nodeRequest) (*empty, error) {
 	for _, shard := range listExemptedShards(s.getMap().Map, request) {
-		if group := s.Host.GetGroup(shard); group != nil {
+		if group := s.Host.GetGroup(shard); group != nil && s.checkAnnounced(request.RecoveryID, shard) == nil {
 			group.ExemptVoter(model.NewNodeID(request.Name))
 		}
 	}

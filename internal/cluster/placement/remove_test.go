@@ -30,17 +30,19 @@ func startBlockedCluster(t *testing.T) *blockedCluster {
 	t.Cleanup(cancel)
 	networks := new(transporttest.Cluster)
 	c := &blockedCluster{ctx: ctx, Service: &Service{Config: Config{Network: networks.StartNetwork(t, 1), Directory: openTestDirectory(t, t.TempDir(), 1)}}}
+	c.Identity.Name, c.self = "gateway", model.NewNodeID("gateway")
 	c.Directory.view.Store(&mapView{Map: plan.NewMap("test", nodes, 0)})
 	var descriptionCount atomic.Int64
 	for _, name := range []string{"lagging", "stale"} {
 		node := model.NewNodeID(name)
 		mux := networks.StartNetwork(t, node).Mux()
 		describeMethod.Handle(mux, func(context.Context, *empty) (*description, error) {
-			if descriptionCount.Add(1) > 4 {
+			if descriptionCount.Add(1) > 6 {
 				cancel()
 			}
-			return &description{CallerInfo: callerInfo{ClusterID: "test"}, Replicas: []replicaState{{Node: node, HasData: true, IsRecovering: true}}}, nil
+			return &description{CallerInfo: callerInfo{ClusterID: "test", SupportedVersion: model.SupportedClusterVersion}, Replicas: []replicaState{{Node: node, HasData: true, IsRecovering: true}}}, nil
 		})
+		storeRecoveriesMethod.Handle(mux, func(context.Context, *nodeRecoveries) (*empty, error) { return &empty{}, nil })
 		exemptVoterMethod.Handle(mux, func(context.Context, *nodeRequest) (*empty, error) {
 			c.exemptionCount.Add(1)
 			return &empty{}, nil

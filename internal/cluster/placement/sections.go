@@ -85,8 +85,11 @@ func (s *Service) handleForwardReport(ctx context.Context, received *report) (*r
 	if err != nil {
 		return nil, err
 	}
+	if err := s.adoptRecoveries(response.Recoveries); err != nil {
+		return nil, err
+	}
 	s.Receiver.applyUpdate(response.Update)
-	return &reportResponse{Update: s.getMap().GetChanges(received.CallerInfo.MapVersion)}, nil
+	return &reportResponse{Update: s.getMap().GetChanges(received.CallerInfo.MapVersion), Recoveries: s.describeRecoveries(&received.CallerInfo)}, nil
 }
 
 // observeSections is observeNodes with one call for each section.

@@ -47,6 +47,8 @@ type CopyGuard interface {
 	CheckRedundant(ctx context.Context, shard model.ShardID, former model.NodeID) error
 	// AcceptExtentLoss marks the extents that no reachable replica holds as lost, and returns their number.
 	AcceptExtentLoss(ctx context.Context, shard model.ShardID) (int, error)
+	// ListUnreadableRepositories returns the names of the repositories that forced recoveries have left unreadable.
+	ListUnreadableRepositories(ctx context.Context, shard model.ShardID) ([]string, error)
 }
 
 // Config holds the dependencies and settings of a Service.
@@ -69,8 +71,8 @@ type Config struct {
 	GracePeriod time.Duration
 	// MaxMovesPerNode bounds the moving shards that one node holds or receives.
 	MaxMovesPerNode int
-	// OnRejected is called if another running node has Identity.Name, or the cluster version is
-	// above the supported one. The node must then stop.
+	// OnRejected is called if another running node has Identity.Name, the cluster version is
+	// above the supported one, or the disk is banned (ErrBanned). The node must then stop.
 	OnRejected func(error)
 }
 
@@ -83,6 +85,11 @@ type Service struct {
 	statusCache statusCache
 	prepared    preparedMap
 	keyLease    keyLease
+	// recoveryMutex serializes storeRecoveries.
+	recoveryMutex sync.Mutex
+	// recoverySources has the nodes that may store records which this one lacks.
+	recoverySources chan plan.Identity
+	hadDataAtStart  bool
 	// isExtentStoreFailing is set by SetExtentStoreFailing.
 	isExtentStoreFailing atomic.Bool
 	// lockedShards holds the model.ShardID of each running join, removal or membership step.
@@ -111,6 +118,9 @@ type Service struct {
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{Config: config, self: config.Network.Self(), leaderSignal: wait.NewSignal(), cancel: cancel}
+	s.recoverySources = make(chan plan.Identity, 1)
+	s.hadDataAtStart = len(s.Host.ListGroups())+len(s.Shards.ListStoredShards()) > 0
+	s.Network.OnRefusal(s.recordRefusal)
 	mux := s.Network.Mux()
 	describeMethod.Handle(mux, s.handleDescribe)
 	discoverMethod.Handle(mux, s.handleDiscover)
@@ -118,6 +128,8 @@ func Start(config Config) *Service {
 	activateMapMethod.Handle(mux, s.handleActivateMap)
 	prepareReplicaMethod.Handle(mux, s.handlePrepareReplica)
 	forceRecoverMethod.Handle(mux, s.handleForceRecover)
+	storeRecoveriesMethod.Handle(mux, s.handleStoreRecoveries)
+	listUnreadableMethod.Handle(mux, s.handleListUnreadable)
 	acceptExtentLossMethod.Handle(mux, s.handleAcceptExtentLoss)
 	exemptVoterMethod.Handle(mux, s.handleExemptVoter)
 	recreateReplicaMethod.Handle(mux, s.handleRecreateReplica)
@@ -138,6 +150,7 @@ func Start(config Config) *Service {
 	s.tasks.Go(func() { s.runLoop(ctx, s.leaderSignal, s.runLeaderRound) })
 	s.tasks.Go(func() { s.runKeyLeaseExtension(ctx) })
 	go s.Directory.clock.Run(ctx, s.isSoleVoter) // Close does not wait for a sample.
+	s.tasks.Go(func() { s.runRecoveryExchange(ctx) })
 	return s
 }
 
@@ -158,6 +171,7 @@ func (s *Service) getCallerInfo() callerInfo {
 	return callerInfo{
 		Identity: s.Identity, ClusterID: view.ClusterID, MapVersion: s.Directory.getBaseVersion(), PreparedClusterID: s.prepared.getClusterID(),
 		ClusterVersion: s.Directory.GetClusterVersion(), SupportedVersion: model.SupportedClusterVersion, Keys: s.Directory.describeKeys(),
+		RecoveryIDs: s.Directory.getRecoveries().ids,
 	}
 }
 

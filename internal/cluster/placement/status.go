@@ -69,17 +69,12 @@ func (s *Service) collectStatus(ctx context.Context) *api.Cluster {
 	time.Sleep(getActiveInterval(len(s.getMap().liveNodes)) - time.Since(cache.startedAt))
 	cache.startedAt = time.Now()
 	view := s.getMap()
-	replicaCounts := view.CountReplicas()
-	var members []model.NodeID
-	for _, node := range view.Nodes {
-		if !node.Removed || replicaCounts[node.ID] > 0 {
-			members = append(members, node.ID)
-		}
-	}
+	members := view.ListMembers()
 	observed := s.observeSections(ctx, view, members)
 	observed.recheckLeaderless(func(nodes []model.NodeID) *observation { return s.observeSections(ctx, view, nodes) })
 	observed.now = s.Directory.getKeyExpiryTime()
 	cache.cluster = summarizeCluster(view.Map, members, observed)
+	cache.cluster.RecoveryID = s.GetRecoveryID()
 	cache.cluster.Recovery.Balanced = cache.cluster.Recovery.Balanced && s.leader.balancedVersion.Load() == view.Version
 	return cache.cluster
 }

@@ -57,6 +57,9 @@ func (s *Service) sendReport(ctx context.Context) error {
 		s.stopIfRejected(err)
 		return err
 	}
+	if err := s.adoptRecoveries(response.Recoveries); err != nil {
+		return err
+	}
 	s.Receiver.applyUpdate(response.Update)
 	s.renewKeyLease(sentAt)
 	lastReportGauge.SetToCurrentTime()
@@ -128,7 +131,10 @@ func (s *Service) isMoveWaiting(shard *plan.Shard, state multiraft.Status) bool 
 	return shard.IsMoving() && !slices.ContainsFunc(shard.Joining, isAbsent) && (slices.ContainsFunc(shard.Replicas, isAbsent) || s.isStalled(shard.ID))
 }
 
-// admitNode records the address of caller. It refuses a member of another cluster, and with
+// errBannedCaller is the result of admitNode for a caller that lacks a recovery record and is not admitted by it.
+var errBannedCaller = status.Errorf(status.Conflict, "the caller lacks a forced recovery")
+
+// admitNode records the address of caller. It refuses a member of another cluster, a banned disk, and with
 // status.NameExists a second process of one name, which could vote twice in a Raft term.
 func (s *Service) admitNode(ctx context.Context, caller *callerInfo) error {
 	identity := caller.Identity
@@ -138,6 +144,12 @@ func (s *Service) admitNode(ctx context.Context, caller *callerInfo) error {
 	}
 	if err := s.checkVersions(caller); err != nil {
 		return err
+	}
+	if s.Directory.getRecoveries().records.findBan(identity, caller.RecoveryIDs) != nil {
+		return errBannedCaller
+	}
+	if slices.ContainsFunc(caller.RecoveryIDs, func(id string) bool { return !s.HasRecovery(id) }) {
+		s.requestRecoveries(identity)
 	}
 	if known, found := s.Directory.getIdentity(model.NewNodeID(identity.Name)); found && known.Address != identity.Address {
 		if err := s.checkNameUnused(ctx, identity, known.Address); err != nil {

@@ -34,6 +34,7 @@ func (n *Network) dialWithProgress(ctx context.Context, to destination, protocol
 	if err == nil {
 		onConnect()
 		stream, err = n.authenticateSocket(ctx, conn, to, protocol)
+		n.reportRefusal(to, err)
 	}
 	if err != nil && ctx.Err() == nil {
 		n.reportDialProblem(to)

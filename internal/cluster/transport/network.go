@@ -41,7 +41,8 @@ type Config struct {
 	Resolve func(model.NodeID) (address string, ok bool)
 	// GetClusterVersion, if not nil, returns the version that the release of a peer must support.
 	GetClusterVersion func() model.ClusterVersion
-	// GetClusterID, if not nil, returns the cluster of the node's data, or the empty string before it has joined one.
+	// GetClusterID, if not nil, identifies the cluster of the node's data and the forced recoveries that it has stored.
+	// It returns the empty string before the node has joined a cluster.
 	GetClusterID func() string
 }
 
@@ -55,6 +56,7 @@ type Network struct {
 	streams    *streamService
 	relayDials *rate.Limiter
 	onMessage  atomic.Pointer[func(model.NodeID, []byte)]
+	onRefusal  atomic.Pointer[func(model.NodeID)]
 	// peers maps a model.NodeID, or the address of a seed, to its *peer.
 	peers       sync.Map
 	lifetime    context.Context
@@ -66,6 +68,8 @@ type Network struct {
 	dialProblems                             chan model.NodeID
 	dialedCount, acceptedCount, delayedCount atomic.Uint64
 	unverified                               unverifiedConnections
+	// exclusionCount is the number of calls of CloseConnectionsExcept.
+	exclusionCount atomic.Uint64
 
 	mutex sync.Mutex
 	conns map[*Conn]struct{} // nil after Close
@@ -251,6 +255,7 @@ func (n *Network) acceptConnections() {
 }
 
 func (n *Network) admitConnection(accepted net.Conn) error {
+	exclusionCount := n.exclusionCount.Load()
 	stream, err := n.secureAccepted(accepted)
 	if err != nil {
 		return err
@@ -275,7 +280,7 @@ func (n *Network) admitConnection(accepted net.Conn) error {
 	if err != nil {
 		return err
 	}
-	conn := n.newConn()
+	conn := n.newConnAfterHandshake(exclusionCount)
 	// A node that dials a seed is not a member yet, and does not know the seed's id.
 	if state.ServerName == clusterHostName {
 		n.startConn(conn, stream, remote)

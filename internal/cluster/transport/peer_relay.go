@@ -64,11 +64,12 @@ func (p *peer) startRelayDialLocked() {
 	go func() {
 		defer close(next.ended)
 		defer cancel()
+		exclusionCount := p.network.exclusionCount.Load()
 		stream, relay, err := p.network.dialAnyRelay(ctx, p.id, protocolRelayedFrames)
 		if err != nil {
 			return
 		}
-		relayed := p.startLink(stream, relay)
+		relayed := p.startLink(stream, relay, exclusionCount)
 		if p.replaceLink(relayed, func(current *link) bool { return !current.isUsable() }) {
 			go p.returnToDirectLink(relayed)
 		}
@@ -82,8 +83,8 @@ func (p *peer) waitForRelay(ctx context.Context) {
 	}
 }
 
-func (p *peer) startLink(stream *socket.SecureConn, relay model.NodeID) *link {
-	conn := p.network.newConn()
+func (p *peer) startLink(stream *socket.SecureConn, relay model.NodeID, exclusionCount uint64) *link {
+	conn := p.network.newConnAfterHandshake(exclusionCount)
 	p.startConn(conn, stream)
 	return newEstablishedLink(conn, relay)
 }
@@ -115,8 +116,9 @@ func (p *peer) returnToDirectLink(relayed *link) {
 	lifetime := relayed.conn.lifetime
 	backoff := wait.Backoff{Initial: drainInterval, Max: relayBackoff.Max}
 	for backoff.Wait(lifetime) {
+		exclusionCount := p.network.exclusionCount.Load()
 		if stream, err := p.network.dial(lifetime, destination{node: p.id}, protocolFrames); err == nil {
-			p.replaceLink(p.startLink(stream, 0), func(current *link) bool { return current == relayed })
+			p.replaceLink(p.startLink(stream, 0, exclusionCount), func(current *link) bool { return current == relayed })
 			slog.Info("peer is reachable directly again", "peer", p.id)
 			return
 		}

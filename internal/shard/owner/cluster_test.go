@@ -44,6 +44,8 @@ type testCluster struct {
 	// stepHook is that of every node, and retention its RestoreWindow and UnreachableRetention.
 	stepHook  stepHook
 	retention time.Duration
+	// shardEpoch is what the nodes have stored of the recoveries of every shard.
+	shardEpoch atomic.Uint64
 	// isAtVersion2 or isAtVersion3 is set while the nodes have not learned of the next cluster version.
 	isAtVersion2    atomic.Bool
 	isAtVersion3    atomic.Bool
@@ -134,6 +136,7 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 		Clock:              c.openClock(n.network),
 		MaxRepositoryBytes: 1 << 30, Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: disk,
 		RestoreWindow: c.retention, UnreachableRetention: c.retention, IsLogBacklogged: c.isLogBacklogged.Load, stepHook: c.stepHook,
+		GetShardEpoch: func(model.ShardID) uint64 { return c.shardEpoch.Load() },
 	})
 	// The log is in memory, because a stalled disk would move the leadership.
 	logDirectory, err := os.MkdirTemp("/dev/shm", "owner-test-")

@@ -13,11 +13,12 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// Caches can serve a layer that a forced recovery has dropped, so a write to a fork first needs the
-// recovery epoch of each ancestor's shard. See journal/bugs/writes-on-a-lost-layer.md.
+// Caches can serve a layer that a forced recovery has dropped, so a write to a fork checks each inherited layer once in
+// each epoch of the layer's shard. Every node stores a new epoch before the shard reopens, so the write asks no other
+// shard unless that has been recovered. See journal/design/banned-disks.md.
 
 const (
-	// epochLeaseDuration is below the second for which a forced replica awaits reports before it begins an epoch.
+	// epochLeaseDuration is below the second for which a forced replica of cluster version 4 awaits reports.
 	epochLeaseDuration   = 800 * time.Millisecond
 	lineageCheckTimeout  = 4 * time.Second
 	maxEpochLeaseCount   = 4096
@@ -26,7 +27,7 @@ const (
 
 // epochLease is an epoch that the leader of a shard confirmed after requestTime.
 type epochLease struct {
-	epoch       model.RecoveryEpoch
+	epoch       uint64
 	requestTime time.Time
 }
 
@@ -34,14 +35,14 @@ type epochLease struct {
 type lineageChecks struct {
 	leases *lru.Cache[model.ShardID, epochLease]
 	// layerEpochs has the last epoch in which each layer is known to exist.
-	layerEpochs *lru.Cache[model.Snapshot, model.RecoveryEpoch]
+	layerEpochs *lru.Cache[model.Snapshot, uint64]
 	calls       singleflight.Group
 }
 
 func newLineageChecks() *lineageChecks {
 	checks := new(lineageChecks)
 	checks.leases, _ = lru.New[model.ShardID, epochLease](maxEpochLeaseCount) // Fails only for a size below 1.
-	checks.layerEpochs, _ = lru.New[model.Snapshot, model.RecoveryEpoch](maxCheckedLayerCount)
+	checks.layerEpochs, _ = lru.New[model.Snapshot, uint64](maxCheckedLayerCount)
 	return checks
 }
 
@@ -50,9 +51,8 @@ func (l leader) checkLineage(ctx context.Context, repository *model.Repository) 
 	if len(repository.State.Lineage.Ancestors) == 0 || l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
 		return nil
 	}
-	minRequestTime := time.Now().Add(-epochLeaseDuration)
 	for _, snapshot := range repository.State.Lineage.ListSnapshots() {
-		epoch, err := l.getShardEpoch(snapshot.Repo.Shard(), minRequestTime)
+		epoch, err := l.getShardEpoch(snapshot.Repo.Shard())
 		if err == nil && epoch > 0 {
 			err = l.checkLayerInEpoch(snapshot, epoch)
 		}
@@ -67,12 +67,16 @@ func (l leader) checkLineage(ctx context.Context, repository *model.Repository) 
 	return nil
 }
 
-// getShardEpoch returns an epoch that shard had after minRequestTime.
-func (l leader) getShardEpoch(shard model.ShardID, minRequestTime time.Time) (model.RecoveryEpoch, error) {
-	if shard == l.shard.id {
-		return model.GetRecoveryEpoch(l.term), nil
+// getShardEpoch returns a number that changes with each forced recovery of shard, or 0 if there was none.
+func (l leader) getShardEpoch(shard model.ShardID) (uint64, error) {
+	switch {
+	case shard == l.shard.id:
+		return uint64(model.GetRecoveryEpoch(l.term)), nil
+	case l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion5:
+		return l.service.config.GetShardEpoch(shard), nil
 	}
-	leases := l.service.lineageChecks.leases
+	// A node of an earlier release recovers a shard without telling the others, so only its leader knows.
+	leases, minRequestTime := l.service.lineageChecks.leases, time.Now().Add(-epochLeaseDuration)
 	for {
 		if lease, found := leases.Get(shard); found && lease.requestTime.After(minRequestTime) {
 			return lease.epoch, nil
@@ -81,7 +85,7 @@ func (l leader) getShardEpoch(shard model.ShardID, minRequestTime time.Time) (mo
 			requestTime := time.Now()
 			recovery, err := router.Call(ctx, l.service.router, getRecoveryMethod, &shardCall{Shard: shard})
 			if err == nil {
-				leases.Add(shard, epochLease{recovery.Epoch, requestTime})
+				leases.Add(shard, epochLease{uint64(recovery.Epoch), requestTime})
 			}
 			return err
 		}); err != nil {
@@ -91,7 +95,7 @@ func (l leader) getShardEpoch(shard model.ShardID, minRequestTime time.Time) (mo
 }
 
 // checkLayerInEpoch returns SnapshotLost unless snapshot exists. Within an epoch, a pinned layer cannot be lost.
-func (l leader) checkLayerInEpoch(snapshot model.Snapshot, epoch model.RecoveryEpoch) error {
+func (l leader) checkLayerInEpoch(snapshot model.Snapshot, epoch uint64) error {
 	layerEpochs := l.service.lineageChecks.layerEpochs
 	if checkedEpoch, _ := layerEpochs.Get(snapshot); checkedEpoch == epoch {
 		return nil

@@ -62,13 +62,15 @@ func TestCommitPush_refusesAnUnmarkedForkOfADroppedVersion(t *testing.T) {
 	dropped := model.Snapshot{Repo: retained.Repo, Seq: 2, EffectID: 2}
 	require.Empty(t, pushToNewFork(dropped))
 
-	// No shard is asked to mark its forks in this phase.
-	requireCommand(t, ancestors, catalog.Command{Recovery: &catalog.Recovery{Epoch: 1, Phase: catalog.Recovered}})
-	time.Sleep(epochLeaseDuration) // A forced recovery takes longer.
+	// No shard is asked to mark its forks.
+	c.shardEpoch.Add(1)
 	require.Equal(t, status.Conflict, pushToNewFork(dropped))
 	require.Empty(t, pushToNewFork(retained))
 
+	// The layer has been checked in this epoch, so a push needs no leader of its shard until the next one.
 	ancestorNode.network.SetFault("the node is faulty")
-	time.Sleep(epochLeaseDuration)
+	time.Sleep(epochLeaseDuration) // Cluster version 4 would have to ask that leader again.
+	require.Empty(t, pushToNewFork(retained))
+	c.shardEpoch.Add(1)
 	require.Equal(t, status.Unavailable, pushToNewFork(retained))
 }

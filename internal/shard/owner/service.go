@@ -54,6 +54,8 @@ type Config struct {
 	Workers   *worker.Pool
 	Chunks    *chunkcache.Cache
 	Disk      *diskspace.Monitor
+	// GetShardEpoch is placement.Directory.GetShardEpoch.
+	GetShardEpoch func(model.ShardID) uint64
 	// RestoreWindow is how long a deleted or expired repository can be restored.
 	RestoreWindow time.Duration
 	// UnreachableRetention is how long an unreachable object stays readable.

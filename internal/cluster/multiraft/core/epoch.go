@@ -9,25 +9,11 @@ import (
 	"gitfleet/internal/model"
 )
 
-// The voters that a forced recovery has dropped can remove its survivor without having heard of it. The higher epoch
-// replaces the other history, so the increment of a recovery exceeds the sum of 8 increments of ExemptVoter.
-// See journal/bugs/forced-removal-revives-dropped-history.md.
-const (
-	maxExemptionIncrement = 1 << 14
-	minRecoveryIncrement  = 8*maxExemptionIncrement + 1
-)
-
-// beginEpoch is the epoch change of ForceRecover and Recreate.
-func (r *Replica) beginEpoch() { r.incrementEpoch(minRecoveryIncrement, model.MaxEpochIncrement) }
-
-// beginExemptionEpoch is the epoch change of ExemptVoter.
-func (r *Replica) beginExemptionEpoch() { r.incrementEpoch(1, maxExemptionIncrement) }
-
-// incrementEpoch moves a replica that proceeds without some voters to a term that they cannot have
+// beginEpoch moves a replica that proceeds without some voters to a term that they cannot have
 // reached. An index and term thus still name one entry, and the next leader can tell from its term
 // that committed entries may have been dropped.
-func (r *Replica) incrementEpoch(minIncrement, maxIncrement uint64) {
-	increment := model.RecoveryEpoch(minIncrement + r.node.random.Uint64N(maxIncrement-minIncrement+1))
+func (r *Replica) beginEpoch() {
+	increment := model.RecoveryEpoch(1 + r.node.random.Uint64N(model.MaxEpochIncrement))
 	r.log.term = (model.GetRecoveryEpoch(r.getHighestReportedTerm()) + increment).GetFirstTerm()
 }
 
@@ -66,6 +52,7 @@ func (r *Replica) restartRecovery() {
 	r.startRecovery()
 	if previous != nil {
 		r.recovery.isForced, r.recovery.exempted, r.recovery.reports = previous.isForced, previous.exempted, previous.reports
+		r.recovery.survivors = previous.survivors
 	}
 }
 
@@ -101,16 +88,6 @@ func (r *Replica) isExcludedByLaterEpoch() bool {
 
 func (r report) hasEpochCommitAfter(id entryID) bool {
 	return model.GetRecoveryEpoch(r.committed.term) > 0 && id.isBefore(r.committed)
-}
-
-// hasReportOfLaterEpochLog reports whether another node stores entries of a later epoch than this replica does.
-func (r *Replica) hasReportOfLaterEpochLog() bool {
-	for _, received := range r.recovery.reports {
-		if !received.isTombstone && model.GetRecoveryEpoch(received.last.term) > model.GetRecoveryEpoch(r.log.getLast().term) {
-			return true
-		}
-	}
-	return false
 }
 
 // discardDroppedHistory reports whether request proves that a forced recovery has dropped entries

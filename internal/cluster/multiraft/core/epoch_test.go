@@ -1,14 +1,12 @@
 package core
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 )
 
 func TestForceRecover_isIgnoredByAReplicaWithALeader(t *testing.T) {
@@ -167,14 +165,6 @@ func recoverBesideRunningMajority(t *testing.T) (g *testGroup, first, second, su
 	return g, first, second, survivor
 }
 
-func TestForceRecover_droppedMajorityAcknowledgesNoWrite(t *testing.T) {
-	_, first, second, _ := recoverBesideRunningMajority(t)
-	first.proposeValue("lost")
-	knownbug.ExpectFailure(t, "returning nodes serve a dropped history", func(t require.TestingT) {
-		require.Empty(t, append(first.values, second.values...))
-	})
-}
-
 func (g *testGroup) restartNodes(nodes ...*testNode) {
 	for _, n := range nodes {
 		n.restartWithDisk(n.copyDisk())
@@ -289,8 +279,8 @@ func TestForceRecover_prefersTheRecoveredHistoryInASecondRecovery(t *testing.T) 
 	g.blockLinks(survivor, g.nodes...)
 	g.blockLinks(second, g.nodes...)
 	g.runTicks(longTicks, first, added)
-	first.ForceRecover()
-	added.ForceRecover()
+	first.ForceRecover(first.id, added.id)
+	added.ForceRecover(first.id, added.id)
 	last := first.log.getLast()
 	g.runTicks(longTicks, first, added)
 	require.Equal(t, last, first.log.getLast())
@@ -338,20 +328,21 @@ func TestRecreate_keepsALeaderWhenAFormerHolderIsAdded(t *testing.T) {
 	require.True(t, addFormerHolderAfterRecreate(t, 3*recreationEpochMargin, 3*recreationEpochMargin))
 }
 
-// The increments are random, so the test compares the extremes of many draws.
-func TestBeginEpoch_exceedsTheIncrementsOfEightExemptions(t *testing.T) {
-	const drawCount, exemptionCount = 10_000, 8
-	_, n, _, _ := startThreeVoters(t)
-	n.restartWithDisk(n.copyDisk())
-	drawIncrements := func(beginEpoch func()) (increments []model.RecoveryEpoch) {
-		for range drawCount {
-			n.log.term = 1
-			beginEpoch()
-			increments = append(increments, model.GetRecoveryEpoch(n.log.term))
-		}
-		return increments
+// The survivor with the best log answers only after the time that other voters get.
+func TestForceRecover_awaitsEverySurvivorWithoutATimeout(t *testing.T) {
+	g, lost, slow, lagging := startThreeVoters(t)
+	g.blockLinks(lagging, lost, slow)
+	lost.proposeValue("kept").requireSuccess()
+	g.blockLinks(lost, slow)
+	g.runTicks(longTicks, slow, lagging)
+	for _, n := range []*testNode{slow, lagging} {
+		n.ForceRecover(slow.id, lagging.id)
 	}
-	exemptionIncrements, recoveryIncrements := drawIncrements(n.beginExemptionEpoch), drawIncrements(n.beginEpoch)
-	require.NotZero(t, slices.Min(exemptionIncrements))
-	require.Greater(t, slices.Min(recoveryIncrements), exemptionCount*slices.Max(exemptionIncrements))
+	g.runTicks(4*longTicks, slow, lagging)
+	require.Zero(t, model.GetRecoveryEpoch(max(slow.log.term, lagging.log.term)))
+
+	g.unblockLinks()
+	g.blockLinks(lost, slow, lagging)
+	g.runTicks(2*longTicks, slow, lagging)
+	require.Equal(t, []string{"kept"}, lagging.values)
 }

@@ -34,8 +34,9 @@ type recovery struct {
 	// isAdmitted is set once the reports suffice. From then on floor is valid.
 	isAdmitted bool
 	floor      entryID
-	// isForced exempts the voters that have not reported within peerTimeoutTicks.
-	isForced bool
+	// isForced exempts the voters that have not reported within peerTimeoutTicks, once all of survivors have.
+	isForced  bool
+	survivors []model.NodeID
 	// exempted holds the nodes of ExemptVoter.
 	exempted []model.NodeID
 	// rewriteOffset is the end of the records of replaceLastPeer or removeMissingVoters.
@@ -89,7 +90,7 @@ func (r *Replica) requestReports(isRefresh bool) {
 		return
 	}
 	_, required := r.findVoters()
-	nodes := slices.Concat(required, r.getLatestVoters(), r.recovery.contacts, r.dispatched.Learners, r.node.config.Environment.GetReplicas(r.shard))
+	nodes := slices.Concat(required, r.getLatestVoters(), r.recovery.contacts, r.recovery.survivors, r.dispatched.Learners, r.node.config.Environment.GetReplicas(r.shard))
 	slices.Sort(nodes)
 	for _, node := range slices.Compact(nodes) {
 		if node != r.node.config.Self && (isRefresh || !r.hasReported(node)) {
@@ -169,6 +170,7 @@ func (r *Replica) evaluateReports() {
 		r.admitReplica(floor)
 	case r.canJoinEpoch(newest):
 		r.admitReplica(floor)
+	case slices.ContainsFunc(r.recovery.survivors, func(node model.NodeID) bool { return !r.hasReported(node) }):
 	case r.recovery.isForced && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
 		r.proceedByForce(missing, newest, floor, hasLostCommit)
 	case len(missing) == 1 && slices.Contains(r.recovery.exempted, missing[0]) && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
@@ -225,13 +227,15 @@ func (r *Replica) getHighestReportedTerm() uint64 {
 	return term
 }
 
-// ForceRecover makes a replica without a leader proceed without the voters that do not report
-// within about a second. Entries that only those voters hold are lost, and they must not return
-// with their disks. It is called on every surviving replica.
-func (r *Replica) ForceRecover() {
+// ForceRecover makes a replica without a leader proceed with survivors, all of which must report, and without the other
+// voters. Entries that only those hold are lost, so their disks must be banned. It is called on every surviving replica.
+func (r *Replica) ForceRecover(survivors ...model.NodeID) {
 	if r.processReady(); r.leader == 0 && !r.isClosed && (!r.isAwaitingReports() || !r.recovery.isForced) {
 		r.startRecovery()
 		r.recovery.isForced = true
+	}
+	if r.recovery != nil && r.recovery.isForced {
+		r.recovery.survivors = survivors
 	}
 }
 
@@ -266,10 +270,10 @@ func (r *Replica) shouldRemoveMissingVoters(missing []model.NodeID, hasLostCommi
 	self, last := r.node.config.Self, r.log.getLast()
 	current := r.log.getMembership(last.index)
 	hasMajority := hasMajorityWithout(current.voters, missing) && hasMajorityWithout(r.log.getMembership(r.log.commit).voters, missing)
-	if last.index == 0 || r.snapshot.isInstalling || !hasLostCommit && hasMajority || r.hasReportOfLaterEpochLog() {
+	if last.index == 0 || r.snapshot.isInstalling || !hasLostCommit && hasMajority {
 		return false
 	}
-	for _, node := range slices.Concat(current.voters, current.learners) {
+	for _, node := range slices.Concat(current.voters, current.learners, r.recovery.survivors) {
 		if other := r.recovery.reports[node].last; last.isBefore(other) || other == last && node < self {
 			return false
 		}

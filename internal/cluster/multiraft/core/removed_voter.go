@@ -64,7 +64,7 @@ func (r *Replica) proceedWithout(exempted model.NodeID, newest report, floor ent
 	case len(newest.voters) > minVoterCount || !slices.Contains(newest.voters, exempted):
 		r.node.config.Logger.Warn("proceeding without the report of a removed node", "shard", r.shard, "peer", exempted)
 		r.adoptCommit(newest.committed)
-		r.beginExemptionEpoch()
+		r.beginEpoch()
 		r.admitReplica(floor)
 	case r.log.hasEntry(newest.committed):
 		r.replaceLastPeer(exempted, newest)
@@ -92,7 +92,7 @@ func (r *Replica) replaceLastPeer(exempted model.NodeID, newest report) {
 		return // A single voter would acknowledge entries that are on one disk.
 	}
 	r.node.config.Logger.Warn("replacing a removed voter", "shard", r.shard, "peer", exempted, "successor", successor)
-	r.beginExemptionEpoch()
+	r.beginEpoch()
 	current = current.applyChange(Promote, successor)
 	r.writeCommittedChange(r.log.term, Promote, successor, current)
 	r.writeCommittedChange(r.log.term, AddLearner, exempted, current.applyChange(AddLearner, exempted))

@@ -95,34 +95,3 @@ func TestExemptVoter_beginsAnEpochIfAStaleDiskDropsACommittedEntry(t *testing.T)
 	require.NotZero(t, model.GetRecoveryEpoch(max(stale.getServingTerm(), lagging.getServingTerm())))
 	require.Empty(t, stale.values)
 }
-
-// The epochs are random, so each case runs with several seeds.
-func TestExemptVoter_onADroppedMajorityKeepsTheRecoveredHistory(t *testing.T) {
-	for name, test := range map[string]struct {
-		exemptionCount  int
-		isSecondDemoted bool
-	}{"three voters": {1, false}, "repeated exemptions": {3, false}, "two voters and a learner": {1, true}} {
-		for seed := range uint64(8) {
-			g, first, second, survivor := startThreeVoters(t)
-			g.bootCount += seed << 8
-			if test.isSecondDemoted {
-				g.demoteVoter(second)
-				g.unblockLinks()
-			}
-			g.blockLinks(survivor, first, second)
-			g.restartNodes(survivor)
-			survivor.ForceRecover()
-			g.electLeader(survivor, survivor)
-			survivor.proposeValue("kept").requireSuccess()
-			for range test.exemptionCount {
-				g.restartNodes(first, second)
-				g.exemptVoter(survivor, first, second)
-			}
-			require.NotZero(t, model.GetRecoveryEpoch(first.log.term), "%s, seed %d", name, seed)
-			g.unblockLinks()
-			g.runTicks(2 * longTicks)
-			require.Contains(t, survivor.values, "kept", "%s, seed %d", name, seed)
-			require.Zero(t, max(first.getServingTerm(), second.getServingTerm()), "%s, seed %d", name, seed)
-		}
-	}
-}

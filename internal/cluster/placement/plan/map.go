@@ -176,6 +176,17 @@ func (m *Map) GetNode(id model.NodeID) *Node {
 	return nil
 }
 
+// ListMembers returns the nodes that are not removed or still hold a replica.
+func (m *Map) ListMembers() (members []model.NodeID) {
+	replicaCounts := m.CountReplicas()
+	for _, node := range m.Nodes {
+		if !node.Removed || replicaCounts[node.ID] > 0 {
+			members = append(members, node.ID)
+		}
+	}
+	return members
+}
+
 // CountReplicas returns the number of replicas that each node holds or is receiving.
 func (m *Map) CountReplicas() map[model.NodeID]int {
 	counts := make(map[model.NodeID]int, len(m.Nodes))
@@ -204,9 +215,6 @@ func (m *Map) NewUpdate(nodes []Node, shards []Shard) *Update {
 }
 
 const epochVersionBits = 32
-
-// CountEpochs returns the number of updates of NewEpoch in the history of m.
-func (m *Map) CountEpochs() uint64 { return m.Version >> epochVersionBits }
 
 // NewEpoch returns an update that rewrites every record at a version above any that a lost
 // suffix of the system shard's log can have produced, so that it replaces every cached map.

@@ -1,0 +1,215 @@
+package placement
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/api"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+const (
+	// recoveryTimeout bounds the wait for the leaders of the shards. The command can be repeated.
+	recoveryTimeout = 20 * time.Second
+	// orderInterval separates the orders to one shard, because each ends a running election.
+	orderInterval = 5 * time.Second
+)
+
+// ForceRecover bans the disks of the named nodes, and makes every shard continue without them. Writes and
+// extents that only they had are lost. It changes nothing unless every other member answers.
+func (s *Service) ForceRecover(ctx context.Context, names []string) error {
+	ctx = context.WithoutCancel(ctx)
+	var lost []model.NodeID
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		lost = append(lost, model.NewNodeID(name))
+	}
+	surveyed := s.surveyNodes(ctx, lost)
+	for _, name := range names {
+		if err := surveyed.checkLost(name); err != nil {
+			return err
+		}
+	}
+	if err := s.checkSurvivors(surveyed); err != nil {
+		return err
+	}
+	if err := s.banDisks(ctx, surveyed, s.listSurvivors(surveyed)); err != nil {
+		return err
+	}
+	return s.recoverShards(ctx, surveyed)
+}
+
+// checkLost refuses a name that is probably a mistake. A running node counts as lost only if a shard waits for its former disk.
+func (v *survey) checkLost(name string) error {
+	node := model.NewNodeID(name)
+	if v.view.GetNode(node) == nil {
+		return status.Errorf(status.NotFound, "the cluster has no node named %q", name)
+	}
+	lacksData := func(replicas []replicaState) bool {
+		return findLeader(replicas) == nil &&
+			slices.ContainsFunc(replicas, func(replica replicaState) bool { return replica.Node == node && !replica.HasData })
+	}
+	if v.responded[node] && !slices.ContainsFunc(v.replicas, lacksData) {
+		return status.Errorf(status.Conflict, "node %s is running, and no shard waits for data that it has lost; omit it from the lost nodes", name)
+	}
+	return nil
+}
+
+// listLeaderlessShards returns those of which a running holder has data, and the others.
+func (v *survey) listLeaderlessShards() (recoverable, lost []model.ShardID) {
+	for _, shard := range v.view.Shards {
+		switch {
+		case findLeader(v.replicas[shard.ID]) != nil:
+		case slices.ContainsFunc(v.listRunningHolders(shard.ID), hasData):
+			recoverable = append(recoverable, shard.ID)
+		default:
+			lost = append(lost, shard.ID)
+		}
+	}
+	return recoverable, lost
+}
+
+func (v *survey) listRunningHolders(shard model.ShardID) []replicaState {
+	return slices.DeleteFunc(slices.Clone(v.replicas[shard]), func(replica replicaState) bool { return !v.view.Shards[shard].HasHolder(replica.Node) })
+}
+
+// recoverShards follows banDisks. A shard whose leader was connected to the lost nodes until then loses it
+// only now, so each attempt looks for leaderless shards again.
+func (s *Service) recoverShards(ctx context.Context, first *survey) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	epoch, orderTimes := s.prepareEpoch(ctx, s.getMap().Map), map[model.ShardID]time.Time{}
+	return retryTransientErrors(ctx, func(ctx context.Context) error {
+		surveyed := s.repeatSurvey(ctx, first)
+		if err := s.checkSurvivors(surveyed); err != nil {
+			return status.Errorf(status.OutcomeUnknown, "%v", err)
+		}
+		leaderless, _ := surveyed.listLeaderlessShards()
+		if err := s.announceEpochs(ctx, surveyed, leaderless); err != nil {
+			return err
+		}
+		if len(leaderless) > 0 {
+			due := slices.DeleteFunc(slices.Clone(leaderless), func(shard model.ShardID) bool { return time.Since(orderTimes[shard]) < orderInterval })
+			for _, shard := range s.forceReplicas(ctx, surveyed, due) {
+				orderTimes[shard] = time.Now()
+			}
+			return status.Errorf(status.OutcomeUnknown, "%s have no leader yet; repeat the command", describeShards(leaderless))
+		}
+		if surveyed.recoveryIDs[model.SystemShard] != "" {
+			if _, err := callLeader(ctx, s, model.SystemShard, beginEpochMethod, epoch); err != nil {
+				return err
+			}
+			delete(surveyed.recoveryIDs, model.SystemShard)
+		}
+		return s.acceptExtentLosses(ctx, surveyed)
+	})
+}
+
+// forceReplicas returns those of shards whose running holders have all accepted the order.
+func (s *Service) forceReplicas(ctx context.Context, surveyed *survey, shards []model.ShardID) []model.ShardID {
+	var failedShards sync.Map
+	var calls errgroup.Group
+	calls.SetLimit(clientConcurrency)
+	for _, shard := range shards {
+		order := &forceRequest{Shard: shard, RecoveryID: surveyed.recoveryIDs[shard]}
+		for _, replica := range surveyed.listRunningHolders(shard) {
+			order.Survivors = append(order.Survivors, replica.Node)
+		}
+		for _, node := range order.Survivors {
+			calls.Go(func() error {
+				_, err := forceRecoverMethod.Call(ctx, s.Network.Peer(node), order)
+				if err != nil {
+					failedShards.Store(shard, nil)
+				}
+				return err
+			})
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		slog.Debug("a replica has not accepted a forced recovery yet", "error", err)
+	}
+	return slices.DeleteFunc(shards, func(shard model.ShardID) bool {
+		_, hasFailed := failedShards.Load(shard)
+		return hasFailed
+	})
+}
+
+func (s *Service) handleForceRecover(_ context.Context, request *forceRequest) (*empty, error) {
+	if err := s.checkAnnounced(request.RecoveryID, request.Shard); err != nil {
+		return nil, err
+	}
+	// A replica ignores the order until it has itself noticed that its leader or quorum is lost.
+	if group := s.Host.GetGroup(request.Shard); group != nil && group.GetStatus().Leader != 0 {
+		return nil, status.Errorf(status.Unavailable, "node %s still has a leader of shard %d", s.Identity.Name, request.Shard)
+	}
+	return &empty{}, s.Host.ForceRecover(request.Shard, request.Survivors...)
+}
+
+// acceptExtentLosses marks the extents that no running replica holds as lost, so that their shards get new replicas again.
+func (s *Service) acceptExtentLosses(ctx context.Context, surveyed *survey) error {
+	var calls errgroup.Group
+	calls.SetLimit(clientConcurrency)
+	for _, replicas := range surveyed.replicas {
+		if leader := findLeader(replicas); leader != nil && !leader.HasAllExtents {
+			calls.Go(func() error {
+				_, err := acceptExtentLossMethod.Call(ctx, s.Network.Peer(leader.Node), s.newReplicaRequest(leader.Shard))
+				return err
+			})
+		}
+	}
+	return calls.Wait()
+}
+
+func (s *Service) handleAcceptExtentLoss(ctx context.Context, request *replicaRequest) (*empty, error) {
+	_, err := s.Copies.AcceptExtentLoss(ctx, request.Shard)
+	return &empty{}, err
+}
+
+func (s *Service) handleBeginEpoch(_ context.Context, request *epochRequest) (*empty, error) {
+	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
+		slog.Warn("replacing the cached placement maps after a forced recovery")
+		update := current.NewEpoch()
+		update.Retirements = request.Retirements
+		return update, nil
+	})
+}
+
+// DescribeLosses returns the shards and repositories that forced recoveries have left unusable.
+func (s *Service) DescribeLosses(ctx context.Context) (*api.RecoveryResult, error) {
+	result := &api.RecoveryResult{RecoveryID: s.GetRecoveryID(), LostShards: []uint32{}, UnreadableRepositories: []string{}}
+	surveyed := s.surveyNodes(ctx, nil)
+	_, lostShards := surveyed.listLeaderlessShards()
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(clientConcurrency)
+	for _, shard := range surveyed.view.Shards {
+		if slices.Contains(lostShards, shard.ID) {
+			result.LostShards = append(result.LostShards, uint32(shard.ID))
+		} else if shard.ID != model.SystemShard {
+			calls.Go(func() error {
+				return retryTransientErrors(ctx, func(ctx context.Context) error {
+					response, err := callLeader(ctx, s, shard.ID, listUnreadableMethod, s.newReplicaRequest(shard.ID))
+					if mutex.Lock(); err == nil {
+						result.UnreadableRepositories = append(result.UnreadableRepositories, response.Names...)
+					}
+					mutex.Unlock()
+					return err
+				})
+			})
+		}
+	}
+	err := calls.Wait()
+	slices.Sort(result.UnreadableRepositories)
+	return result, err
+}
+
+func (s *Service) handleListUnreadable(ctx context.Context, request *replicaRequest) (*nameList, error) {
+	names, err := s.Copies.ListUnreadableRepositories(ctx, request.Shard)
+	return &nameList{Names: names}, err
+}

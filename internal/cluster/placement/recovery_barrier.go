@@ -1,0 +1,212 @@
+package placement
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+// Each command that gives data up passes two barriers, and no timeout replaces a node's answer at either:
+//
+//  1. banDisks: every survivor has disconnected from the lost nodes. Whatever a shard confirms from then on
+//     is on the survivors' disks, so the command cannot drop it.
+//  2. announceEpochs: every survivor knows which shards will reopen, and its owners check the layers that their
+//     forks inherit from those again. By the first barrier, such a check stays valid.
+
+// survey is what the nodes have answered to a command that gives data up.
+type survey struct {
+	*observation
+	view *mapView
+	// identities has the process of each node that has answered.
+	identities map[model.NodeID]plan.Identity
+	*lossCommand
+}
+
+// lossCommand is what the surveys of one command share.
+type lossCommand struct {
+	// lost has the nodes that the command names.
+	lost         []model.NodeID
+	hasStoredBan bool
+	// recoveryIDs has the id of the record that permits each shard to reopen.
+	recoveryIDs map[model.ShardID]string
+}
+
+// surveyNodes asks every member. It first copies the newest map that any of them has, so that it overlooks none.
+func (s *Service) surveyNodes(ctx context.Context, lost []model.NodeID) *survey {
+	for {
+		view := s.getMap()
+		surveyed := s.askNodes(ctx, view.ListMembers(), &lossCommand{lost: lost, recoveryIDs: map[model.ShardID]string{}})
+		if len(surveyed.view.Nodes) == len(view.Nodes) {
+			return surveyed
+		}
+	}
+}
+
+// repeatSurvey asks only the survivors, so that it does not wait for the lost nodes again.
+func (s *Service) repeatSurvey(ctx context.Context, previous *survey) *survey {
+	return s.askNodes(ctx, s.listSurvivors(previous), previous.lossCommand)
+}
+
+// askNodes gives each node the full timeout, because without a placement leader the map's liveness is outdated.
+func (s *Service) askNodes(ctx context.Context, nodes []model.NodeID, command *lossCommand) *survey {
+	allLive := *s.getMap().Map
+	allLive.Nodes = slices.Clone(allLive.Nodes)
+	for index := range allLive.Nodes {
+		allLive.Nodes[index].Liveness = plan.Live
+	}
+	answers, identities := s.queryNodes(ctx, &allLive, nodes), map[model.NodeID]plan.Identity{}
+	for _, answer := range answers {
+		if described := answer.Description; described != nil && described.CallerInfo.ClusterID == allLive.ClusterID {
+			identities[answer.Node] = described.CallerInfo.Identity
+			if described.CallerInfo.MapVersion > s.getMap().Version {
+				_ = s.fetchMap(ctx, s.Network.Peer(answer.Node)) // A node that fails now also fails at a barrier.
+			}
+		}
+	}
+	view := s.getMap()
+	return &survey{newObservation(view.Map, answers), view, identities, command}
+}
+
+// listSurvivors returns the nodes that must store each record: those that have answered, and the members that no command has named.
+func (s *Service) listSurvivors(surveyed *survey) (survivors []model.NodeID) {
+	records := s.Directory.getRecoveries().records
+	for _, node := range surveyed.view.Nodes {
+		if surveyed.responded[node.ID] || !node.Removed && !slices.Contains(surveyed.lost, node.ID) && !records.hasLost(node.Identity) {
+			survivors = append(survivors, node.ID)
+		}
+	}
+	return survivors
+}
+
+// checkSurvivors returns status.Conflict unless every survivor has answered and can store a record.
+func (s *Service) checkSurvivors(surveyed *survey) error {
+	var silent, outdated []model.NodeID
+	for _, node := range s.listSurvivors(surveyed) {
+		if !surveyed.responded[node] {
+			silent = append(silent, node)
+		} else if surveyed.supportedVersions[node] < model.ClusterVersion5 {
+			outdated = append(outdated, node)
+		}
+	}
+	if len(outdated) > 0 {
+		return status.Errorf(status.Conflict, "the release on %s cannot ban a disk; upgrade every running node, and repeat the command", s.describeNodes(outdated))
+	}
+	if len(silent) > 0 {
+		return status.Errorf(status.Conflict, "%s did not answer, and no shard reopens before every node that is not lost knows of it. "+
+			"Start such a node. If its disk is lost, name it in force-recover --lost", s.describeNodes(silent))
+	}
+	return nil
+}
+
+func (s *Service) describeNodes(nodes []model.NodeID) string {
+	var names []string
+	for _, node := range nodes {
+		names = append(names, s.Directory.GetNodeName(node))
+	}
+	slices.Sort(names)
+	if len(names) == 1 {
+		return "node " + names[0]
+	}
+	return "nodes " + strings.Join(names, ",")
+}
+
+// newRecoveryRecord returns a record that bans every node which the command does not await, except the removed
+// ones. Those are in no quorum, and copy the record before they connect to a member.
+func (s *Service) newRecoveryRecord(surveyed *survey) recoveryRecord {
+	record := recoveryRecord{ID: strings.ToLower(rand.Text()[:16]), ClusterID: surveyed.view.ClusterID}
+	survivors := s.listSurvivors(surveyed)
+	if surveyed.view.GetNode(s.self) == nil { // A node joins the map only through a placement leader.
+		record.Members = append(record.Members, s.self)
+	}
+	for _, node := range surveyed.view.Nodes {
+		identity, isRunning := surveyed.identities[node.ID]
+		switch isNamed := slices.Contains(surveyed.lost, node.ID); {
+		case isNamed && isRunning:
+			record.Emptied = append(record.Emptied, identity)
+		case isNamed:
+			record.Lost = append(record.Lost, node.Identity)
+		case node.Removed || slices.Contains(survivors, node.ID):
+			record.Members = append(record.Members, node.ID)
+		}
+	}
+	return record
+}
+
+// banDisks is the first barrier if nodes has every survivor.
+func (s *Service) banDisks(ctx context.Context, surveyed *survey, nodes []model.NodeID) error {
+	if !surveyed.hasStoredBan {
+		if err := s.storeRecoveries(recoveryRecords{s.newRecoveryRecord(surveyed)}); err != nil {
+			return err
+		}
+		surveyed.hasStoredBan = true
+	}
+	return s.distributeRecoveries(ctx, nodes)
+}
+
+// announceEpochs passes both barriers for those of shards that surveyed.recoveryIDs lacks, and adds them to it.
+func (s *Service) announceEpochs(ctx context.Context, surveyed *survey, shards []model.ShardID) error {
+	record, survivors := s.newRecoveryRecord(surveyed), s.listSurvivors(surveyed)
+	record.Shards = slices.DeleteFunc(slices.Clone(shards), func(shard model.ShardID) bool { return surveyed.recoveryIDs[shard] != "" })
+	if len(record.Shards) == 0 {
+		return nil
+	}
+	if err := s.banDisks(ctx, surveyed, survivors); err != nil {
+		return err
+	}
+	if err := s.storeRecoveries(recoveryRecords{record}); err != nil {
+		return err
+	}
+	if err := s.distributeRecoveries(ctx, survivors); err != nil {
+		return err
+	}
+	for _, shard := range record.Shards {
+		surveyed.recoveryIDs[shard] = record.ID
+	}
+	return nil
+}
+
+// distributeRecoveries succeeds once each of nodes has stored every record of this node.
+func (s *Service) distributeRecoveries(ctx context.Context, nodes []model.NodeID) error {
+	var mutex sync.Mutex
+	failures := map[model.NodeID]error{}
+	var calls errgroup.Group
+	calls.SetLimit(clientConcurrency)
+	for _, node := range nodes {
+		calls.Go(func() error {
+			err := retryDuringElection(ctx, func(ctx context.Context) error {
+				sender := &nodeRecoveries{Node: s.Identity, Records: s.Directory.getRecoveries().records}
+				_, err := storeRecoveriesMethod.Call(ctx, s.Network.Peer(node), sender)
+				return err
+			})
+			if mutex.Lock(); err != nil {
+				failures[node] = err
+			}
+			mutex.Unlock()
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return status.Errorf(status.OutcomeUnknown, "the lost disks are banned, but %s did not store that, so no shard has reopened; repeat the command: %v",
+			s.describeNodes(slices.Collect(maps.Keys(failures))), err)
+	}
+	return nil
+}
+
+// checkAnnounced refuses an order to reopen shard that has not passed the barriers, such as one of an earlier release.
+func (s *Service) checkAnnounced(recoveryID string, shard model.ShardID) error {
+	for _, record := range s.Directory.getRecoveries().records {
+		if record.ID == recoveryID && slices.Contains(record.Shards, shard) {
+			return nil
+		}
+	}
+	return status.Errorf(status.Conflict, "node %s has no record of a recovery of shard %d; upgrade every running node, and repeat the command", s.Identity.Name, shard)
+}

@@ -1,0 +1,124 @@
+package placement
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+)
+
+// Before a command gives data up, every node that it does not name as lost stores a recoveryRecord. Two nodes
+// open a connection only if they have the same records, so a disk that lacks one takes no part in the cluster
+// until it has copied it. It may do that only if the record admits it. The records are not in the placement map,
+// because they are needed while the system shard has no leader. See journal/design/banned-disks.md.
+
+// recoveryRecords is in the order in which this node has stored them. It is replaced, never modified.
+type recoveryRecords []recoveryRecord
+
+// admits reports whether the process node may copy r although it has data.
+func (r *recoveryRecord) admits(node plan.Identity) bool {
+	return slices.Contains(r.Members, model.NewNodeID(node.Name)) || slices.Contains(r.Emptied, node)
+}
+
+// listAdmittedNodes returns the nodes whose connections stay open when r is stored.
+func (r *recoveryRecord) listAdmittedNodes() []model.NodeID {
+	nodes := slices.Clone(r.Members)
+	for _, identity := range r.Emptied {
+		nodes = append(nodes, model.NewNodeID(identity.Name))
+	}
+	return nodes
+}
+
+func (records recoveryRecords) listIDs() (ids []string) {
+	for i := range records {
+		ids = append(ids, records[i].ID)
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// omit returns the records whose id is not in the sorted ids.
+func (records recoveryRecords) omit(ids []string) recoveryRecords {
+	return slices.DeleteFunc(slices.Clone(records), func(record recoveryRecord) bool {
+		_, found := slices.BinarySearch(ids, record.ID)
+		return found
+	})
+}
+
+// findBan returns a record that bans the disk of node, which stores the records with the sorted storedIDs, or nil.
+func (records recoveryRecords) findBan(node plan.Identity, storedIDs []string) *recoveryRecord {
+	for _, record := range records.omit(storedIDs) {
+		if !record.admits(node) {
+			return &record
+		}
+	}
+	return nil
+}
+
+// hasLost reports whether a record names the process node as lost. A later process of that name has had an empty disk.
+func (records recoveryRecords) hasLost(node plan.Identity) bool {
+	return slices.ContainsFunc(records, func(record recoveryRecord) bool { return slices.Contains(record.Lost, node) })
+}
+
+// recoveryView is the records of a node with the values derived from them.
+type recoveryView struct {
+	records recoveryRecords
+	ids     []string
+	// digest is empty without a record.
+	digest string
+	// lastBanID is the id of the last record that reopens no shard.
+	lastBanID       string
+	reopeningCounts map[model.ShardID]uint64
+}
+
+func newRecoveryView(records recoveryRecords) *recoveryView {
+	view := &recoveryView{records: records, ids: records.listIDs(), reopeningCounts: map[model.ShardID]uint64{}}
+	if len(records) > 0 {
+		view.digest = fmt.Sprintf("/%.16x", sha256.Sum256([]byte(strings.Join(view.ids, " "))))
+	}
+	for _, record := range records {
+		if len(record.Shards) == 0 {
+			view.lastBanID = record.ID
+		}
+		for _, shard := range record.Shards {
+			view.reopeningCounts[shard]++
+		}
+	}
+	return view
+}
+
+func (d *Directory) getRecoveries() *recoveryView { return d.recoveries.Load() }
+
+// GetHandshakeID returns the value that must be equal in two connected nodes, or the empty string until the node has a map.
+func (d *Directory) GetHandshakeID() string {
+	if clusterID := d.GetClusterID(); clusterID != "" {
+		return clusterID + d.getRecoveries().digest
+	}
+	return ""
+}
+
+// GetShardEpoch returns a number that rises before a command lets shard continue without some of its writes. It is 0
+// if none has. The map adds the recoveries that cluster version 4 has run without a record.
+func (d *Directory) GetShardEpoch(shard model.ShardID) uint64 {
+	return d.getRecoveries().reopeningCounts[shard] + uint64(d.view.Load().GetShardEpoch(shard))
+}
+
+// addRecoveries adds the records that the node lacks to its memory, and returns them.
+func (d *Directory) addRecoveries(records recoveryRecords) (added recoveryRecords) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	current := d.getRecoveries()
+	if added = records.omit(current.ids); len(added) > 0 {
+		d.recoveries.Store(newRecoveryView(slices.Concat(current.records, added)))
+	}
+	return added
+}
+
+// dropForeignRecoveries removes the records that an empty node has copied from another cluster than clusterID.
+func (d *Directory) dropForeignRecoveries(clusterID string) {
+	isForeign := func(record recoveryRecord) bool { return record.ClusterID != clusterID }
+	d.recoveries.Store(newRecoveryView(slices.DeleteFunc(slices.Clone(d.getRecoveries().records), isForeign)))
+}

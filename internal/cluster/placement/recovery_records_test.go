@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+func TestRecoveryRecords_FindBan_admitsOnlyMembersAndDisksThatHaveTheRecord(t *testing.T) {
+	emptied := plan.Identity{Name: "emptied", StartedAt: 2}
+	records := recoveryRecords{{ID: "first", Members: nodeIDs{model.NewNodeID("survivor")}, Emptied: []plan.Identity{emptied}}}
+	for name, test := range map[string]struct {
+		node      plan.Identity
+		storedIDs []string
+		isBanned  bool
+	}{
+		"an old copy of a survivor's disk":      {plan.Identity{Name: "survivor"}, nil, false},
+		"a lost disk":                           {plan.Identity{Name: "lost"}, nil, true},
+		"a lost disk with its own recovery":     {plan.Identity{Name: "lost"}, []string{"other"}, true},
+		"a new disk under a lost name":          {plan.Identity{Name: "lost"}, []string{"first"}, false},
+		"the process that ran on a new disk":    {emptied, nil, false},
+		"the old disk of that name":             {plan.Identity{Name: "emptied", StartedAt: 3}, nil, true},
+		"a node that has joined the lost nodes": {plan.Identity{Name: "unknown"}, nil, true},
+	} {
+		require.Equal(t, test.isBanned, records.findBan(test.node, test.storedIDs) != nil, name)
+	}
+}
+
+func TestService_CheckSurvivors_awaitsEveryMemberThatIsNotNamed(t *testing.T) {
+	m := createMap(4)
+	m.Nodes[0].Removed = true
+	s := &Service{Config: Config{Directory: openTestDirectory(t, t.TempDir(), m.Nodes[3].ID)}}
+	s.Directory.setMap(m)
+	check := func(version model.ClusterVersion, lost ...model.NodeID) error {
+		described := &description{CallerInfo: callerInfo{ClusterID: m.ClusterID, SupportedVersion: version}}
+		answers := []nodeAnswer{{Node: m.Nodes[1].ID, IsStopped: true}, {Node: m.Nodes[2].ID}, {Node: m.Nodes[3].ID, Description: described}}
+		return s.checkSurvivors(&survey{observation: newObservation(m, answers), view: s.getMap(), lossCommand: &lossCommand{lost: lost}})
+	}
+	require.ErrorContains(t, check(model.ClusterVersion5, m.Nodes[1].ID), "node "+m.Nodes[2].Name+" did not answer")
+	require.ErrorContains(t, check(model.ClusterVersion5, m.Nodes[2].ID), "node "+m.Nodes[1].Name+" did not answer")
+	require.ErrorContains(t, check(model.ClusterVersion4, m.Nodes[1].ID, m.Nodes[2].ID), "upgrade every running node")
+	require.NoError(t, check(model.ClusterVersion5, m.Nodes[1].ID, m.Nodes[2].ID))
+
+	s.Directory.addRecoveries(recoveryRecords{{ID: "earlier", Lost: []plan.Identity{m.Nodes[1].Identity}}})
+	require.NoError(t, check(model.ClusterVersion5, m.Nodes[2].ID))
+	m.Nodes[1].StartedAt++ // It has rejoined on an empty disk.
+	require.Error(t, check(model.ClusterVersion5, m.Nodes[2].ID))
+}
+
+func TestService_reopensNoShardWithoutItsRecord(t *testing.T) {
+	t.Parallel()
+	s := startSystemShard(t)[0]
+	s.Directory.addRecoveries(recoveryRecords{{ID: "other", Members: s.getMap().ListMembers(), Shards: []model.ShardID{1}}})
+	for _, recoveryID := range []string{"", "other"} {
+		_, forceErr := s.handleForceRecover(t.Context(), &forceRequest{RecoveryID: recoveryID})
+		require.ErrorContains(t, forceErr, "no record of a recovery")
+		_, recreateErr := s.handleRecreateReplica(t.Context(), &recreateRequest{RecoveryID: recoveryID})
+		require.ErrorContains(t, recreateErr, "no record of a recovery")
+	}
+}
+
+func TestService_AdoptRecoveries_stopsOnlyForANodeThatItHasNotBanned(t *testing.T) {
+	directory := t.TempDir()
+	self, peer := plan.Identity{Name: "self"}, plan.Identity{Name: "peer"}
+	s := startService(t, self.Name)
+	require.NoError(t, s.Close())
+	var rejection error
+	s = &Service{Config: s.Config, hadDataAtStart: true}
+	s.OnRejected, s.Directory = func(err error) { rejection = err }, openTestDirectory(t, directory, model.NewNodeID(self.Name))
+	banOfSelf := &nodeRecoveries{Node: peer, Records: recoveryRecords{{ID: "theirs", Members: nodeIDs{model.NewNodeID(peer.Name)}}}}
+	require.Error(t, s.adoptRecoveries(banOfSelf))
+	require.ErrorIs(t, rejection, ErrBanned)
+
+	rejection = nil
+	require.NoError(t, s.storeRecoveries(recoveryRecords{{ID: "ours", Members: nodeIDs{model.NewNodeID(self.Name)}, Shards: []model.ShardID{1}}}))
+	require.Equal(t, status.Conflict, status.GetCode(s.adoptRecoveries(banOfSelf)))
+	require.NoError(t, rejection)
+
+	reopened := openTestDirectory(t, directory, model.NewNodeID(self.Name))
+	require.Equal(t, []string{"ours"}, reopened.getRecoveries().ids)
+	require.Equal(t, []uint64{0, 1}, []uint64{reopened.GetShardEpoch(0), reopened.GetShardEpoch(1)})
+	require.Equal(t, model.ClusterVersion5, reopened.GetClusterVersion())
+}

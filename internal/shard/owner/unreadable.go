@@ -1,0 +1,42 @@
+package owner
+
+import (
+	"context"
+	"slices"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+)
+
+// ListUnreadableRepositories returns the names of the live repositories of shard that have lost a pack, or whose
+// database no replica has in the version at which a forced recovery has ended the log.
+func (s *Service) ListUnreadableRepositories(ctx context.Context, shard model.ShardID) (names []string, err error) {
+	l, err := s.getShardLeader(shard)
+	if err != nil {
+		return nil, err
+	}
+	var ids []model.RepoID
+	if model.GetRecoveryEpoch(l.term) > 0 {
+		if ids, err = l.replica.ListLostDatabases(ctx); err != nil {
+			return nil, err
+		}
+	}
+	extents, err := l.replica.ListUnavailableExtents()
+	if err != nil {
+		return nil, err
+	}
+	for _, extent := range extents {
+		if extent.IsLost {
+			ids = append(ids, extent.Key.Repo)
+		}
+	}
+	err = l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		for _, id := range ids {
+			if repository := c.GetRepository(id); repository != nil && repository.Phase == model.Live {
+				names = append(names, repository.Name)
+			}
+		}
+		return nil
+	})
+	return slices.Compact(slices.Sorted(slices.Values(names))), err
+}
