@@ -11,6 +11,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Checkpoints that append pages](design/appended-pages.md)
 - [Resolving an unanswered write](design/attempts.md)
 - [Backup](design/backup.md)
+- [A forced recovery names the lost nodes and bans their disks](design/banned-disks.md)
 - [Disk writes of an evaluation batch](design/batch-writes.md)
 - [The benchmark](design/benchmark.md)
 - [No reachability bitmaps](design/bitmaps.md)
