@@ -156,7 +156,7 @@ func (x *Index) Encode() []byte {
 	return bytes.Join(parts[:], nil)
 }
 
-// WriteTo writes what Encode returns without holding it in memory.
+// WriteTo writes what Encode returns without holding it in memory. It then checks what it has read.
 func (x *Index) WriteTo(output io.Writer) (int64, error) {
 	parts := []io.Reader{bytes.NewReader(x.appendHeader(nil))}
 	for _, section := range x.listSections() {
@@ -164,7 +164,11 @@ func (x *Index) WriteTo(output io.Writer) (int64, error) {
 			parts = append(parts, bytes.NewReader(chunk))
 		}
 	}
-	return io.Copy(output, io.MultiReader(parts...))
+	size, err := io.Copy(output, io.MultiReader(parts...))
+	if err == nil {
+		err = x.checkRecords()
+	}
+	return size, err
 }
 
 // Len returns the number of entries.

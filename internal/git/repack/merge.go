@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
@@ -159,6 +160,9 @@ func (m *merger) writePack(ctx context.Context, packOutput, indexOutput io.Write
 	if err := m.writeEntries(ctx); err != nil {
 		return err
 	}
+	if err := m.checkTable(objectCount); err != nil {
+		return err
+	}
 	tableBuffer.Release()
 	index, err := m.builder.Finish(m.output.offset, store)
 	if err != nil {
@@ -169,6 +173,20 @@ func (m *merger) writePack(ctx context.Context, packOutput, indexOutput io.Write
 	}
 	_, err = index.WriteTo(indexOutput)
 	return err
+}
+
+// checkTable follows the last use of m.table, which no checksum covers. The rows of a lost page read as dropped.
+func (m *merger) checkTable(objectCount uint32) error {
+	var writtenCount uint32
+	for row := range slices.Chunk(m.table, 2) {
+		if row[0] >= written {
+			writtenCount++
+		}
+	}
+	if writtenCount != objectCount {
+		return status.Errorf(status.Inconsistent, "the table of a merge has %d written entries, expected %d", writtenCount, objectCount)
+	}
+	return nil
 }
 
 func (m *merger) iterateSources(yield func(odb.Location) bool) {
