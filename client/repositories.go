@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 
 	"gitfleet/api"
 )
@@ -24,20 +23,12 @@ func (c *Client) ForkRepository(ctx context.Context, parent string, input api.Fo
 
 // GetRepository returns the repository name.
 func (c *Client) GetRepository(ctx context.Context, name string) (*api.Repository, error) {
-	return c.checkRepositoryID(getJSON[api.Repository](ctx, c, buildRepositoryPath(name), nil))
-}
-
-// checkRepositoryID compares the id in a response, because a node of release 5c1499f ignores api.RepositoryIDHeader.
-func (c *Client) checkRepositoryID(repository *api.Repository, err error) (*api.Repository, error) {
-	if err == nil && c.repositoryID != "" && !strings.EqualFold(repository.ID, c.repositoryID) {
-		return nil, &Error{Code: CodeNotFound, Message: fmt.Sprintf("repository %s has id %s: expected %s", repository.Name, repository.ID, c.repositoryID)}
-	}
-	return repository, err
+	return getJSON[api.Repository](ctx, c, buildRepositoryPath(name), nil)
 }
 
 // UpdateRepository changes the settings of the repository name.
 func (c *Client) UpdateRepository(ctx context.Context, name string, input api.UpdateRequest) (*api.Repository, error) {
-	return c.checkRepositoryID(mutateJSON[api.Repository](ctx, c, http.MethodPatch, buildRepositoryPath(name), input))
+	return mutateJSON[api.Repository](ctx, c, http.MethodPatch, buildRepositoryPath(name), input)
 }
 
 // DeleteRepository deletes the repository name. Its forks are not affected.

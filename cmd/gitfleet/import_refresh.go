@@ -28,10 +28,6 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 		options.DefaultBranch = cmp.Or(options.DefaultBranch, branchPrefix+existing.DefaultBranch)
 	}
 	source, err := s.inspectSource(directory, options)
-	if err == nil {
-		// The download may have taken minutes, and a node of release 5c1499f does not compare the id in later requests.
-		_, err = s.client.GetRepository(s.ctx, existing.Name)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -117,11 +117,6 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 	}
 	// The name has been public since its creation, so a ref may be another client's acknowledged push.
 	deleteErr := owner.DeleteUnwrittenRepository(uninterrupted, created.Name)
-	if client.GetCode(deleteErr) == client.CodeInvalid { // A node of release 5c1499f rejects if_unwritten before it looks up the repository.
-		if _, lookupErr := s.client.WithRepositoryID(created.ID).GetRepository(uninterrupted, created.Name); client.GetCode(lookupErr) == client.CodeNotFound {
-			deleteErr = lookupErr
-		}
-	}
 	if client.GetCode(deleteErr) == client.CodeConflict {
 		return nil, fmt.Errorf("%w\nrepository %s was kept, because it has refs: run the command again, or delete it", err, created.Name)
 	} else if client.GetCode(deleteErr) == client.CodeNotFound {

@@ -44,9 +44,6 @@ var backupHandlers = map[string]func(*backupCall) ([]byte, error){
 		return forwardToOwner(c, backupapi.Export, func(*backupapi.ExportCall) error { return nil })
 	},
 	backupapi.DescribeAncestorOperation: func(c *backupCall) ([]byte, error) {
-		if c.server.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
-			return nil, status.Errorf(status.Invalid, "%s requires cluster version 4; finish upgrading every node", backupapi.DescribeAncestorOperation)
-		}
 		return forwardToOwner(c, backupapi.DescribeAncestor, func(*backupapi.ExportCall) error { return nil })
 	},
 	backupapi.BeginOperation: func(c *backupCall) ([]byte, error) {
@@ -63,7 +60,7 @@ func (s *Server) serveBackupCall(c *call) error {
 	if handler == nil {
 		return status.Errorf(status.Invalid, "%.80q is not a backup operation; /v1/openapi.yaml lists them", c.request.PathValue("operation"))
 	}
-	if err := cmp.Or(s.checkClusterVersion3("a backup or restore"), s.config.Network.GetFault()); err != nil {
+	if err := s.config.Network.GetFault(); err != nil {
 		return err
 	}
 	body := openBody(c.ctx, c.writer, c.request)
@@ -131,9 +128,6 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 	published := request.Repository
 	if err := request.Validate(); err != nil || published == nil {
 		return err
-	}
-	if c.server.config.Directory.GetClusterVersion() < model.ClusterVersion4 { // A released gateway drops the unknown key too.
-		published.SelfProtections = 0
 	}
 	c.input = map[string]string{"name": published.Name, "id": request.Import.Repo.String(), "source_id": published.Origin.Source.Repo.String()}
 	c.saveAuditRecord()

@@ -11,9 +11,6 @@ import (
 )
 
 func (c *backupCall) checkRevocations(request *backupapi.Revocations) error {
-	if c.server.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
-		return status.Errorf(status.Invalid, "copying revocations requires cluster version 4; finish upgrading every node")
-	}
 	if len(request.Tokens) > backupapi.MaxRevocations || slices.ContainsFunc(request.Tokens, func(id model.TokenID) bool { return id.IsZero() || id.Shard() != model.SystemShard }) {
 		return status.Errorf(status.Invalid, "Tokens is not a list of at most %d ids of namespace tokens", backupapi.MaxRevocations)
 	}

@@ -230,11 +230,7 @@ func (c *call) getIdempotency() *model.Idempotency {
 	key := sha256.Sum256(slices.Concat(c.claims.ID[:], []byte(header)))
 	canonical, _ := json.Marshal([]any{c.request.Pattern, c.subject, c.input}) // input was decoded from JSON.
 	fingerprint := sha256.Sum256(append(canonical, c.query.Encode()...))
-	idempotency := &model.Idempotency{Key: [16]byte(key[:]), Fingerprint: [16]byte(fingerprint[:])}
-	if !c.expectedID.IsZero() && c.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
-		idempotency.ExpectedID = c.expectedID
-	}
-	return idempotency
+	return &model.Idempotency{Key: [16]byte(key[:]), Fingerprint: [16]byte(fingerprint[:]), ExpectedID: c.expectedID}
 }
 
 func (c *call) beginResponse(statusCode int, contentType string) {

@@ -93,7 +93,7 @@ func (s *Server) landCommit(c *call, input *api.CommitRequest) (api.Commit, erro
 
 func (s *Server) pushLandingCommit(c *call, record *model.Repository, input api.CommitRequest) (model.Landing, error) {
 	update, err := newBranchUpdate(&record.State, &input)
-	if err := cmp.Or(err, s.checkClusterVersion3("land")); err != nil {
+	if err != nil {
 		return model.Landing{}, err
 	}
 	request := c.newPushRequest(record)
@@ -122,9 +122,7 @@ func (s *Server) buildAndPush(c *call, record *model.Repository, request *sharda
 	if err == nil {
 		request.Updates[0].New, err = record.State.Format.ParseID([]byte(commit.ID))
 	}
-	if s.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
-		commit = stripCommit(commit) // An earlier release would replay it without its message.
-	}
+	commit = stripCommit(commit)
 	if err == nil && request.Idempotency != nil && request.Landing == nil {
 		request.IdempotencyRecord, err = encodeIdempotencyRecord(commit)
 	}

@@ -115,25 +115,7 @@ func readContent[T any](s *Server, c *call, target shardapi.Target, requestURI s
 	return result, err
 }
 
-// getTree refuses a parameter that an owner of cluster version 2 would ignore.
-func (s *Server) getTree(c *call) error {
-	if err := s.checkClusterVersion3("recursive"); err != nil && c.query.Has("recursive") {
-		return err
-	}
-	return s.relayJSON("/tree")(c)
-}
-
-func (s *Server) searchText(c *call) error {
-	if err := s.checkClusterVersion3("a search"); err != nil {
-		return err
-	}
-	return s.relayJSON("/search")(c)
-}
-
 func (s *Server) getDiff(c *call) error {
-	if err := s.checkClusterVersion3("a diff"); err != nil {
-		return err
-	}
 	response, err := s.openContent(c, "/diff")
 	if err != nil {
 		return err

@@ -69,9 +69,9 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	if landing != "" {
 		request.Landing, landingErr = s.parseLandingMode(landing)
 	}
-	request.Labels, labelsErr = s.convertLabels(labels)
+	request.Labels, labelsErr = convertLabels(labels)
 	options.access = cmp.Or(options.access, api.AccessWrite)
-	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), s.checkMaxBytes(request.MaxBytes), labelsErr, landingErr, s.checkTokenOptions(c, options)); err != nil {
+	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), checkMaxBytes(request.MaxBytes), labelsErr, landingErr, s.checkTokenOptions(c, options)); err != nil {
 		return err
 	}
 	issuedAt, err := s.authority.ReadIssueTime(c.ctx)

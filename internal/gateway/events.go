@@ -40,9 +40,6 @@ func (s *Server) streamEvents(c *call) error {
 	return s.relayEvents(c, epochs.FormatEventCursor(target.ID, seq), func(ctx context.Context, output *bytes.Buffer) error {
 		call := shardapi.EventsCall{Target: target, AfterSeq: seq, StreamID: streamID, SkipsWait: isFirstPage}
 		isFirstPage = false
-		if call.SkipsWait && seq == record.State.Seq && s.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
-			return nil // The owner may wait in spite of SkipsWait.
-		}
 		response, err := s.backend.ReadEvents(ctx, call)
 		if err != nil {
 			return err

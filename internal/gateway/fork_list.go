@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"encoding/hex"
 	"net/http"
 	"strings"
@@ -16,8 +15,8 @@ import (
 func (s *Server) listForks(c *call) (err error) {
 	request := shardapi.ListForksCall{Parent: c.getTarget()}
 	request.Limit, err = api.ParseLimit(c.query.Get("limit"))
-	if err := cmp.Or(markInvalid(err), s.checkClusterVersion3("listing forks")); err != nil {
-		return err
+	if err != nil {
+		return markInvalid(err)
 	}
 	if cursor := c.query.Get("cursor"); cursor != "" {
 		text, isKnownVersion := strings.CutPrefix(cursor, api.CursorPrefix)

@@ -18,9 +18,6 @@ func (s *Server) collectGarbage(c *call) error {
 	if input.Prune != "" && input.Prune != api.PruneExpired && input.Prune != api.PruneNow {
 		return status.Errorf(status.Invalid, "prune is %.40q: expected %q or %q", input.Prune, api.PruneNow, api.PruneExpired)
 	}
-	if err := s.checkClusterVersion3("garbage collection"); err != nil {
-		return err
-	}
 	result, err := s.backend.CollectGarbage(c.ctx, shardapi.CollectCall{Target: c.getTarget(), IsImmediate: input.Prune == api.PruneNow, Idempotency: c.getIdempotency()})
 	if err != nil {
 		return err

@@ -30,7 +30,7 @@ type mergeSource struct {
 // createMerge is a landing whose pack, if it needs one, comes from the source repository.
 func (s *Server) createMerge(c *call) error {
 	var input api.MergeRequest
-	if err := cmp.Or(c.decodeBody(&input, MaxJSONBodyBytes), s.checkClusterVersion3("a merge")); err != nil {
+	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
 		return err
 	}
 	landing, err := pushOnce(s, c, decodeLandingRecord, func(record *model.Repository) (model.Landing, error) { return s.pushMerge(c, record, &input) })

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -16,7 +15,7 @@ import (
 // streamNamespaceEvents serves the feed of a namespace, which one shard stores, as server-sent events.
 func (s *Server) streamNamespaceEvents(c *call) error {
 	request, err := parseFeedCursor(c.subject, c.getEventCursor())
-	if err := cmp.Or(err, s.checkClusterVersion3("the feed of a namespace")); err != nil {
+	if err != nil {
 		return err
 	}
 	request.Token = c.claims.ID

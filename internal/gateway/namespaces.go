@@ -76,18 +76,14 @@ func (s *Server) checkLabelFilter(labels []string) error {
 		return status.Errorf(status.Invalid, "the parameter label occurs %d times: expected at most %d", len(labels), api.MaxLabelCount)
 	}
 	for _, label := range labels {
-		_, _, err := api.ParseLabel(label)
-		if err := cmp.Or(markInvalid(err), s.checkClusterVersion3("a label")); err != nil {
-			return err
+		if _, _, err := api.ParseLabel(label); err != nil {
+			return markInvalid(err)
 		}
 	}
 	return nil
 }
 
 func (s *Server) getNamespaceUsage(c *call) error {
-	if err := s.checkClusterVersion3("the usage of a namespace"); err != nil {
-		return err
-	}
 	usage, err := s.backend.GetUsage(c.ctx, c.subject, c.claims.ID)
 	if err != nil {
 		return err

@@ -46,7 +46,7 @@ func (s *Server) changeRef(c *call, input api.RefRequest) (api.Ref, error) {
 	if strings.Count(name, "/") < 2 || strings.HasPrefix(name, protocol.LandingPrefix) {
 		return api.Ref{}, status.Errorf(status.Invalid, "ref %.200q cannot be changed: expected a name such as heads/BRANCH or tags/TAG", name)
 	}
-	if err := cmp.Or(markInvalid(protocol.ValidateRefName(name)), s.checkClusterVersion3("changing a ref")); err != nil {
+	if err := markInvalid(protocol.ValidateRefName(name)); err != nil {
 		return api.Ref{}, err
 	}
 	c.input = []any{name, input}

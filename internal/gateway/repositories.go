@@ -10,7 +10,6 @@ import (
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
@@ -36,7 +35,7 @@ func (s *Server) updateRepository(c *call) error {
 		err = validateTTL(*input.TTLSeconds, MaxTTLSeconds)
 	}
 	if input.MaxBytes != nil {
-		err = cmp.Or(err, s.checkMaxBytes(*input.MaxBytes))
+		err = cmp.Or(err, checkMaxBytes(*input.MaxBytes))
 	}
 	if input.DefaultBranch != nil && err == nil {
 		*input.DefaultBranch, err = parseBranch("default_branch", *input.DefaultBranch)
@@ -53,7 +52,7 @@ func (s *Server) updateRepository(c *call) error {
 		settings.Landing = &mode
 	}
 	if input.Labels != nil {
-		labels, err := s.convertLabels(input.Labels)
+		labels, err := convertLabels(input.Labels)
 		if err != nil {
 			return err
 		}
@@ -79,16 +78,6 @@ func (s *Server) deleteRepository(c *call) error {
 		if purges {
 			return status.Errorf(status.Invalid, "purge and if_unwritten exclude each other: if_unwritten already deletes without a restore window")
 		}
-		// An owner of cluster version 3 ignores the condition.
-		if s.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
-			record, err := s.backend.Get(c.ctx, c.getTarget())
-			if err == nil {
-				err = catalog.CheckUnwritten(record)
-			}
-			if err != nil && status.GetCode(err) != status.NotFound {
-				return err
-			}
-		}
 		change := shardapi.ChangeCall{Target: c.getTarget(), Idempotency: c.getIdempotency(), RequiresUnwritten: true}
 		return c.sendEmpty(http.StatusNoContent, s.backend.DeleteWithOptions(c.trackReplay(), change))
 	}
@@ -109,7 +98,7 @@ func (s *Server) restoreRepository(c *call) error {
 	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
 		return err
 	}
-	if err := cmp.Or(validateTTL(input.TTLSeconds, MaxTTLSeconds), s.checkClusterVersion3("restoring a repository")); err != nil {
+	if err := validateTTL(input.TTLSeconds, MaxTTLSeconds); err != nil {
 		return err
 	}
 	record, err := s.backend.Restore(c.trackReplay(), c.getTarget(), input.TTLSeconds, c.getIdempotency())
@@ -119,25 +108,14 @@ func (s *Server) restoreRepository(c *call) error {
 	return c.sendJSON(http.StatusOK, s.describeRepository(c, record))
 }
 
-// checkClusterVersion3 refuses a feature that a node of the previous release would ignore or misread.
-func (s *Server) checkClusterVersion3(feature string) error {
-	if s.config.Directory.GetClusterVersion() < model.ClusterVersion3 {
-		return status.Errorf(status.Unavailable, "%s requires cluster version 3; finish upgrading every node", feature)
-	}
-	return nil
-}
-
-func (s *Server) checkMaxBytes(maxBytes int64) error {
-	switch {
-	case maxBytes < 0:
+func checkMaxBytes(maxBytes int64) error {
+	if maxBytes < 0 {
 		return status.Errorf(status.Invalid, "max_bytes is %d: expected a positive number, or 0 for the cluster's default", maxBytes)
-	case maxBytes > 0:
-		return s.checkClusterVersion3("max_bytes")
 	}
 	return nil
 }
 
-func (s *Server) convertLabels(labels map[string]string) (model.Labels, error) {
+func convertLabels(labels map[string]string) (model.Labels, error) {
 	if len(labels) == 0 {
 		return nil, nil
 	}
@@ -149,7 +127,7 @@ func (s *Server) convertLabels(labels map[string]string) (model.Labels, error) {
 			return nil, markInvalid(err)
 		}
 	}
-	return model.NewLabels(labels), s.checkClusterVersion3("a label")
+	return model.NewLabels(labels), nil
 }
 
 func (s *Server) getPlacement(c *call) error {

@@ -41,9 +41,6 @@ func (s *Server) checkTokenOptions(c *call, options tokenOptions) error {
 			return status.Errorf(status.GetCode(err), "read_repos: %v", err)
 		}
 	}
-	if options.access == api.AccessPush || options.label != "" || len(options.readRepos) > 0 {
-		return s.checkClusterVersion3("a token with push access, a label or read_repos")
-	}
 	return nil
 }
 
@@ -162,9 +159,7 @@ func (s *Server) bindToRepository(c *call, claims *auth.Claims) error {
 	}
 	claims.Repo = record.State.ID
 	claims.ID = model.NewTokenID(record.State.ID.Shard())
-	if s.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
-		claims.Family = c.claims.DeriveFamily()
-	}
+	claims.Family = c.claims.DeriveFamily()
 	return nil
 }
 

@@ -254,7 +254,6 @@ func (n *node) startReplication() (err error) {
 	n.host, err = multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(n.config.DataDirectory, "log"), Network: n.network, CheckpointBytes: n.config.CheckpointBytes,
 		OpenStateMachine: openStateMachine, GetReplicas: n.directory.GetReplicas, OnLiveness: receiver.RecordLiveness,
-		GetClusterVersion: n.directory.GetClusterVersion,
 	})
 	if err != nil {
 		return err

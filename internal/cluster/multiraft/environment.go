@@ -51,8 +51,6 @@ func (e *environment) GetReplicas(shard model.ShardID) []model.NodeID {
 	return e.config.GetReplicas(shard)
 }
 
-func (e *environment) GetClusterVersion() model.ClusterVersion { return e.config.GetClusterVersion() }
-
 func (e *environment) CanDial(node model.NodeID) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

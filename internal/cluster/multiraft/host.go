@@ -53,8 +53,6 @@ type Config struct {
 	// GetReplicas returns the presumed replicas of a shard, preferred leader first. An empty
 	// replica asks them for the membership. It must not block or call the Host.
 	GetReplicas func(model.ShardID) []model.NodeID
-	// GetClusterVersion is model.Directory.GetClusterVersion.
-	GetClusterVersion func() model.ClusterVersion
 	// OnLiveness, if not nil, is told when a node that shares a group starts or stops being
 	// heard and healthy. Calls come from one goroutine.
 	OnLiveness func(node model.NodeID, live bool)

@@ -12,7 +12,7 @@ import (
 // appendEpochCommit appends an entry of group if this node leads it in an epoch that view lacks.
 func appendEpochCommit(commits []plan.EpochCommit, view *mapView, shard model.ShardID, group *multiraft.Group) []plan.EpochCommit {
 	term, err := group.GetLeaderTerm()
-	if err != nil || view.ClusterVersion < model.ClusterVersion4 || model.GetRecoveryEpoch(term) <= view.GetShardEpoch(shard) {
+	if err != nil || model.GetRecoveryEpoch(term) <= view.GetShardEpoch(shard) {
 		return commits
 	}
 	committed := group.GetCommitted()
@@ -22,7 +22,7 @@ func appendEpochCommit(commits []plan.EpochCommit, view *mapView, shard model.Sh
 func listNewEpochCommits(current *plan.Map, reports map[model.NodeID]*report) (commits []plan.EpochCommit) {
 	for _, received := range reports {
 		for _, commit := range received.EpochCommits {
-			if current.ClusterVersion >= model.ClusterVersion4 && model.GetRecoveryEpoch(commit.Term) > current.GetShardEpoch(commit.Shard) {
+			if model.GetRecoveryEpoch(commit.Term) > current.GetShardEpoch(commit.Shard) {
 				commits = append(commits, commit)
 			}
 		}

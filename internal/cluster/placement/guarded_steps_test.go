@@ -44,7 +44,7 @@ func startSingleVoter(t *testing.T, guard CopyGuard) (*Service, *multiraft.Group
 	cluster := &transporttest.Cluster{Replicas: nodeIDs{1}}
 	network, learner, directory := cluster.StartNetwork(t, 1), cluster.StartNetwork(t, 2), openTestDirectory(t, t.TempDir(), 1)
 	host, err := multiraft.Open(multiraft.Config{
-		Directory: t.TempDir(), Network: network, GetReplicas: cluster.GetReplicas, GetClusterVersion: cluster.GetClusterVersion,
+		Directory: t.TempDir(), Network: network, GetReplicas: cluster.GetReplicas,
 		OpenStateMachine: func(*multiraft.Host, model.ShardID) (multiraft.StateMachine, error) {
 			return NewReceiver(directory, network).OpenStateMachine()
 		},

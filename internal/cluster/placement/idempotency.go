@@ -26,7 +26,7 @@ var (
 // repair the system shard, so without its leader the cached map answers, and a record is pending:
 // nodes store it beside their cached maps and exchange it with those, until one has passed it to a leader.
 func (s *Service) RunOnce(ctx context.Context, idempotency *model.Idempotency, operation func() error) (isReplay bool, err error) {
-	if idempotency == nil || s.Directory.GetClusterVersion() < model.ClusterVersion4 {
+	if idempotency == nil {
 		return false, operation()
 	}
 	request := &plan.Request{Key: idempotency.Key, Fingerprint: idempotency.Fingerprint}

@@ -68,9 +68,6 @@ func (l keyList) getNewestID() string {
 // computeRetirements returns the retirements that current lacks, or in which a newer rotation shortens the overlap.
 // now is zero if the time is unknown.
 func computeRetirements(current *plan.Map, reports map[model.NodeID]*report, now time.Time) keyring.Retirements {
-	if current.ClusterVersion < model.ClusterVersion3 {
-		return nil
-	}
 	var added keyring.Retirements
 	retireKey := func(id string, expiresAt int64) {
 		if stored, isRetired := current.Retirements[id]; !isRetired || expiresAt < stored {

@@ -38,22 +38,20 @@ func TestComputeRetirements(t *testing.T) {
 		if test.secondKeys != "" {
 			reports[2] = newReport(test.secondKeys)
 		}
-		current := &plan.Map{ClusterVersion: model.ClusterVersion3, Retirements: test.stored, Nodes: []plan.Node{{ID: 1}, {ID: 2, Liveness: test.secondLiveness}}}
+		current := &plan.Map{Retirements: test.stored, Nodes: []plan.Node{{ID: 1}, {ID: 2, Liveness: test.secondLiveness}}}
 		require.Equal(t, test.expected, computeRetirements(current, reports, time.Unix(1, 0)), name)
-		current.ClusterVersion = model.ClusterVersion2
-		require.Empty(t, computeRetirements(current, reports, time.Unix(1, 0)), name)
 	}
 }
 
 func TestComputeRetirements_laterRotationDoesNotExtendPendingOverlap(t *testing.T) {
 	lists := map[string]keyList{api.KeyKindSecret: {IDs: []string{"leaked", "second", "third"}, OverlapSeconds: []int64{9, 0, 5}}}
 	reports := map[model.NodeID]*report{1: {CallerInfo: callerInfo{Keys: nodeKeys{Lists: lists}}}}
-	current := &plan.Map{ClusterVersion: model.ClusterVersion3, Nodes: []plan.Node{{ID: 1}}}
+	current := &plan.Map{Nodes: []plan.Node{{ID: 1}}}
 	require.Equal(t, keyring.Retirements{"leaked": 0, "second": 6000}, computeRetirements(current, reports, time.Unix(1, 0)))
 }
 
 func TestComputeRetirements_restoresThoseOfReports(t *testing.T) {
-	current := &plan.Map{ClusterVersion: model.ClusterVersion3, Nodes: []plan.Node{{ID: 1}, {ID: 2}}}
+	current := &plan.Map{Nodes: []plan.Node{{ID: 1}, {ID: 2}}}
 	reports := map[model.NodeID]*report{1: {Retirements: keyring.Retirements{"a": 500}}}
 	require.Equal(t, keyring.Retirements{"a": 500}, computeRetirements(current, reports, time.Unix(1, 0)))
 }

@@ -113,9 +113,6 @@ func (o *observation) omitUnappliedChanges(node *plan.Node, described *descripti
 	if node.Liveness == plan.Live && !node.Removed {
 		o.clusterVersion = min(o.clusterVersion, described.CallerInfo.ClusterVersion)
 	}
-	if described.CallerInfo.SupportedVersion < model.ClusterVersion4 {
-		return
-	}
 	for id, expiresAt := range o.retirements {
 		if applied, isRetired := described.Retirements[id]; isRetired {
 			o.retirements[id] = max(expiresAt, applied)

@@ -36,7 +36,7 @@ func startService(t *testing.T, name string, seeds ...string) *Service {
 			}
 			return receiver.OpenStateMachine()
 		},
-		GetReplicas: directory.GetReplicas, GetClusterVersion: directory.GetClusterVersion, OnLiveness: receiver.RecordLiveness,
+		GetReplicas: directory.GetReplicas, OnLiveness: receiver.RecordLiveness,
 	})
 	require.NoError(t, err)
 	require.NoError(t, host.Start())

@@ -52,9 +52,6 @@ func (r *Router) revokeDerivedTokens(ctx context.Context, issuer model.TokenID, 
 }
 
 func (r *Router) listDerivedTokens(ctx context.Context, issuer model.TokenID) (tokens []model.TokenID, err error) {
-	if r.directory.GetClusterVersion() < model.ClusterVersion3 {
-		return nil, nil
-	}
 	call := &shardapi.DerivedTokensCall{Issuer: issuer}
 	for {
 		page, err := Call(ctx, r, shardapi.ListDerivedTokens, call)

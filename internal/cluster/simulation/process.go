@@ -209,6 +209,3 @@ func (f *reportForger) Send(_ model.NodeID, batch []byte) {
 func (p *process) CanDial(to model.NodeID) bool {
 	return p.network.droppedUntil[link{p.node, p.nodesByID[to]}] <= p.now
 }
-
-// GetClusterVersion implements core.Environment.
-func (*process) GetClusterVersion() model.ClusterVersion { return model.SupportedClusterVersion }

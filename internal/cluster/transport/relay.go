@@ -90,12 +90,10 @@ func (n *Network) dialAnyRelay(ctx context.Context, target model.NodeID, protoco
 // dialThroughRelay first asks relay about target, on the established connection. So a target that
 // is slow or dead for all nodes causes no handshake.
 func (n *Network) dialThroughRelay(ctx context.Context, relay, target model.NodeID, protocol string) (*socket.SecureConn, error) {
-	if n.config.GetClusterVersion == nil || n.config.GetClusterVersion() >= model.ClusterVersion3 {
-		var request msgp.Number
-		request.AsUint(uint64(target))
-		if _, err := checkTargetMethod.Call(ctx, n.Peer(relay), &request); err != nil {
-			return nil, fmt.Errorf("ask relay %v: %w", relay, err)
-		}
+	var request msgp.Number
+	request.AsUint(uint64(target))
+	if _, err := checkTargetMethod.Call(ctx, n.Peer(relay), &request); err != nil {
+		return nil, fmt.Errorf("ask relay %v: %w", relay, err)
 	}
 	return n.dial(ctx, destination{node: target, relay: relay}, protocol)
 }

@@ -6,11 +6,8 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// checkPushOptions fails if an option is malformed, if the token may not use it, or if the cluster cannot land yet.
+// checkPushOptions fails if an option is malformed, or if the token may not use it.
 func (e *exchange) checkPushOptions(commands *protocol.PushRequest) error {
-	if err := protocol.CheckLandingVersion(commands.Updates, e.Directory.GetClusterVersion()); err != nil {
-		return err
-	}
 	if commands.OptionError != nil || len(commands.AdmittedObjects) == 0 {
 		return commands.OptionError
 	}

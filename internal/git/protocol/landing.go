@@ -8,7 +8,6 @@ import (
 
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/status"
 )
 
 // LandingPrefix and a branch's short name are the ref name of a landing. No such ref is stored.
@@ -36,14 +35,6 @@ func ResolveLandingBranch(update model.RefUpdate, defaultBranch string) string {
 		branch = defaultBranch
 	}
 	return BranchPrefix + branch
-}
-
-// CheckLandingVersion refuses landings until no owner would store them as refs.
-func CheckLandingVersion(updates []model.RefUpdate, version model.ClusterVersion) error {
-	if version < model.ClusterVersion3 && slices.ContainsFunc(updates, IsLanding) {
-		return status.Errorf(status.Invalid, "landing and merging require cluster version 3; finish upgrading every node")
-	}
-	return nil
 }
 
 // DescribeConflicts returns a rejection that names as many of the conflicting paths as a status line holds.

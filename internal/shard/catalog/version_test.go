@@ -11,7 +11,7 @@ import (
 )
 
 func TestCommand_SetVersion_isTheFirstByte(t *testing.T) {
-	for _, version := range []model.ClusterVersion{model.ClusterVersion2, model.ClusterVersion3, model.ClusterVersion4, model.ClusterVersion5} {
+	for _, version := range []model.ClusterVersion{model.ClusterVersion4, model.ClusterVersion5} {
 		command := &Command{Commit: &Commit{ExpectedSeq: 1, Pushes: []Push{{Result: []byte{1}}}}}
 		require.NoError(t, command.SetVersion(version))
 		require.EqualValues(t, version, command.Encode()[0])
@@ -32,19 +32,20 @@ func TestFindUnknownKey_findsNestedKeyOnlyIfSet(t *testing.T) {
 	command := struct {
 		Commit *commit `msg:"co"`
 	}{&commit{[]push{{Result: []byte{1}}, {}}}}
-	require.Empty(t, findUnknownKey(reflect.ValueOf(command), "", sortedKeysByVersion[model.ClusterVersion3]))
+	require.Empty(t, findUnknownKey(reflect.ValueOf(command), "", minVersionKeys))
 	command.Commit.Pushes[1].Added = 1
-	require.Equal(t, "co.p.added", findUnknownKey(reflect.ValueOf(command), "", sortedKeysByVersion[model.ClusterVersion3]))
+	require.Equal(t, "co.p.added", findUnknownKey(reflect.ValueOf(command), "", minVersionKeys))
 }
 
 func TestCommand_SetVersion_checksTheKeysOfThePreviousRelease(t *testing.T) {
-	previous := model.SupportedClusterVersion - 1
+	const previous = model.MinClusterVersion
+	require.True(t, slices.IsSorted(minVersionKeys))
 	command := &Command{Tokens: []model.TokenID{{1}}}
 	require.NoError(t, command.SetVersion(previous))
 
-	releasedKeys := sortedKeysByVersion[previous]
-	t.Cleanup(func() { sortedKeysByVersion[previous] = releasedKeys })
-	sortedKeysByVersion[previous] = slices.DeleteFunc(slices.Clone(releasedKeys), func(key string) bool { return key == "tk" })
+	releasedKeys := minVersionKeys
+	t.Cleanup(func() { minVersionKeys = releasedKeys })
+	minVersionKeys = slices.DeleteFunc(slices.Clone(releasedKeys), func(key string) bool { return key == "tk" })
 	require.ErrorContains(t, command.SetVersion(previous), `key "tk"`)
 	require.NoError(t, command.SetVersion(model.SupportedClusterVersion))
 }

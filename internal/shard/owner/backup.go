@@ -114,9 +114,7 @@ func (l leader) beginImport(ctx context.Context, call *backupapi.BeginCall) (*ba
 	} else {
 		command.ID.Repo = model.NewRepoID(l.shard.id)
 		command.Create = &model.Repository{State: model.RepoState{ID: command.ID.Repo}, Name: call.Name, Phase: model.Importing}
-		if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
-			command.Create.CopiedTargets = &model.TargetList{RestoredAt: now.Latest}
-		}
+		command.Create.CopiedTargets = &model.TargetList{RestoredAt: now.Latest}
 		response.Import, response.Time = &command.ID, now.Latest
 	}
 	_, err = l.propose(&catalog.Command{Import: command})
@@ -143,9 +141,6 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 		call.Repository.RemovedIDs = nil
 		if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
 			call.Repository.RootID = model.RepoID{}
-		}
-		if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
-			call.Repository.State.Collected.Gaps = nil
 		}
 		if err := l.pinImportedLineage(ctx, call); err != nil {
 			return nil, err

@@ -65,7 +65,7 @@ func (l leader) proposeClonedTips(state *model.RepoState, tips []object.ID) {
 		added.Hashes = append(added.Hashes, tip.Bytes()...)
 	}
 	config := &l.service.config
-	if config.Directory.GetClusterVersion() >= model.ClusterVersion3 && config.Disk.CheckOwnerSpace(diskspace.MinForWrites) == nil {
+	if config.Disk.CheckOwnerSpace(diskspace.MinForWrites) == nil {
 		l.service.tipProposals.DoChan(string(state.ID[:])+string(added.Hashes), func() (any, error) {
 			return l.propose(&catalog.Command{AddClonedTips: added})
 		})

@@ -45,25 +45,12 @@ type testCluster struct {
 	stepHook  stepHook
 	retention time.Duration
 	// shardEpoch is what the nodes have stored of the recoveries of every shard.
-	shardEpoch atomic.Uint64
-	// isAtVersion2 or isAtVersion3 is set while the nodes have not learned of the next cluster version.
-	isAtVersion2    atomic.Bool
-	isAtVersion3    atomic.Bool
+	shardEpoch      atomic.Uint64
 	isLogBacklogged atomic.Bool
 }
 
 func newTestCluster(t *testing.T, voters ...[]model.NodeID) *testCluster {
 	return &testCluster{t: t, voters: voters}
-}
-
-func (c *testCluster) GetClusterVersion() model.ClusterVersion {
-	if c.isAtVersion2.Load() {
-		return model.ClusterVersion2
-	}
-	if c.isAtVersion3.Load() {
-		return model.ClusterVersion3
-	}
-	return model.SupportedClusterVersion
 }
 
 func (c *testCluster) GetShardCount() int { return len(c.voters) }
@@ -141,7 +128,7 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 	// The log is in memory, because a stalled disk would move the leadership.
 	logDirectory, err := os.MkdirTemp("/dev/shm", "owner-test-")
 	require.NoError(t, err)
-	n.host, err = multiraft.Open(multiraft.Config{Directory: logDirectory, Network: n.network, OpenStateMachine: n.OpenShard, GetReplicas: c.GetReplicas, GetClusterVersion: c.GetClusterVersion})
+	n.host, err = multiraft.Open(multiraft.Config{Directory: logDirectory, Network: n.network, OpenStateMachine: n.OpenShard, GetReplicas: c.GetReplicas})
 	require.NoError(t, err)
 	n.stop = sync.OnceFunc(func() {
 		n.network.Close()

@@ -65,7 +65,7 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) (*actora
 	var maxBytes int64
 	response, err := l.rewritePacks(id, kind == majorCompaction, nil, func(repository *model.Repository, request *actorapi.StageRequest) error {
 		request.MinOrdinal, request.KeepsLineage, maxBytes = minOrdinal, l.isFlatteningRefused(repository), repository.MaxBytes
-		if len(repository.State.Lineage.Ancestors) > actorapi.MaxAncestors && request.ClusterVersion >= model.ClusterVersion3 {
+		if len(repository.State.Lineage.Ancestors) > actorapi.MaxAncestors {
 			ctx, cancel := context.WithTimeout(l.ctx, retryInterval) // A fork may be waiting.
 			defer cancel()
 			ancestors, _ := l.describeAncestors(ctx, repository) // One that gives no answer counts as live.

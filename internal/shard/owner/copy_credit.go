@@ -12,7 +12,7 @@ import (
 // creditEarlierCopies precedes batch. It exempts the copies of a flattening before cluster version 3 from the quota,
 // and returns the resulting record. See journal/bugs/quota-of-old-copies.md.
 func (l leader) creditEarlierCopies(repository *model.Repository, batch []*queuedWrite) (*model.Repository, error) {
-	if repository.GetMaxUncreditedBytes() == 0 || l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+	if repository.GetMaxUncreditedBytes() == 0 {
 		return repository, nil
 	}
 	id := repository.State.ID

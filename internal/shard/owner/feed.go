@@ -133,7 +133,7 @@ func (l leader) appendEvents(ctx context.Context, call *appendEventsCall) (*appe
 		return err
 	})
 	<-batch.done
-	if batch.err != nil || l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+	if batch.err != nil {
 		return nil, batch.err
 	}
 	response := &appendEventsResponse{Cursor: new(model.FeedCursor)}

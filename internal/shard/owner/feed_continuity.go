@@ -80,7 +80,7 @@ func (l leader) listFeedDeliveries(ctx context.Context, call *feedDeliveriesCall
 // recordFirstFeedDelivery makes catalog.HasFeedDeliveries true before a stream hands out cursors.
 func (l leader) recordFirstFeedDelivery() error {
 	isRecorded, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).HasFeedDeliveries)
-	if isRecorded || l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+	if isRecorded {
 		return err
 	}
 	_, proposalErr := l.propose(&catalog.Command{FeedDeliveries: []catalog.FeedDelivery{{Shard: l.shard.id, Cursor: model.FeedCursor{Epoch: model.GetRecoveryEpoch(l.term)}}}})

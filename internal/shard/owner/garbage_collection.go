@@ -79,10 +79,8 @@ func (l leader) runHousekeepingTask(task catalog.HousekeepingTask) error {
 }
 
 // markGarbage makes sure that a collection of the repository follows the retention of unreachable objects.
-func (l leader) markGarbage(id model.RepoID) (err error) {
-	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
-		_, err = l.propose(&catalog.Command{MarkGarbage: &id})
-	}
+func (l leader) markGarbage(id model.RepoID) error {
+	_, err := l.propose(&catalog.Command{MarkGarbage: &id})
 	return err
 }
 

@@ -44,7 +44,7 @@ func (l leader) putIdempotencyRecord(ctx context.Context, target *shardapi.Targe
 // chargeIdempotency returns idempotency, which may be nil, with its ChargedToken. The admin token and
 // namespace tokens are not charged, because no quota bounds the number of their repositories either.
 func (l leader) chargeIdempotency(target *shardapi.Target, idempotency *model.Idempotency) *model.Idempotency {
-	if idempotency == nil || target.TokenID.Shard() == model.SystemShard || l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+	if idempotency == nil || target.TokenID.Shard() == model.SystemShard {
 		return idempotency
 	}
 	charged := *idempotency

@@ -17,9 +17,6 @@ import (
 func (l leader) setInheritedRetention(ctx context.Context, request *actorapi.StageRequest, fork *model.Repository, ancestors ancestorStates, expiryTime int64) {
 	lineage, expiredCount := &fork.State.Lineage, ancestors.countExpiredLayers(fork, expiryTime)
 	layerCount := len(lineage.Ancestors)
-	if expiredCount < layerCount && request.ClusterVersion < model.ClusterVersion4 {
-		return
-	}
 	request.FormerTargets = make([]*model.TargetList, layerCount+1)
 	if expiredCount < layerCount {
 		request.FormerTargets[layerCount] = fork.CopiedTargets

@@ -57,9 +57,6 @@ func (l leader) isLayerLost(ctx context.Context, snapshot model.Snapshot) (bool,
 
 // markLostLayers makes each of forks refuse writes if the forced recovery of a shard has dropped one of its layers.
 func (l leader) markLostLayers(ctx context.Context, forks []*model.Repository, recovered model.ShardID) error {
-	if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
-		return nil
-	}
 	var lostLayers []catalog.LostLayer
 	isLost := map[model.Snapshot]bool{}
 	for _, fork := range forks {

@@ -48,7 +48,7 @@ func newLineageChecks() *lineageChecks {
 
 // checkLineage returns Conflict if a forced recovery that preceded the call has dropped a layer that repository inherits.
 func (l leader) checkLineage(ctx context.Context, repository *model.Repository) error {
-	if len(repository.State.Lineage.Ancestors) == 0 || l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+	if len(repository.State.Lineage.Ancestors) == 0 {
 		return nil
 	}
 	for _, snapshot := range repository.State.Lineage.ListSnapshots() {

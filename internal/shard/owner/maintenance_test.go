@@ -57,7 +57,7 @@ func startLeaderInDirectory(t *testing.T, directory string, handleUnpin func(con
 	t.Cleanup(func() { require.NoError(t, replicas.Close()) })
 	s := NewService(Config{Network: network, Directory: cluster, Replicas: replicas, Workers: workers, Disk: disk, IsLogBacklogged: func() bool { return false }})
 	host, err := multiraft.Open(multiraft.Config{
-		Directory: filepath.Join(directory, "log"), Network: network, OpenStateMachine: s.OpenShard, GetReplicas: cluster.GetReplicas, GetClusterVersion: cluster.GetClusterVersion,
+		Directory: filepath.Join(directory, "log"), Network: network, OpenStateMachine: s.OpenShard, GetReplicas: cluster.GetReplicas,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })

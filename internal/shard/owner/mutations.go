@@ -37,10 +37,8 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 		Name: request.Target.Name, ReadOnly: request.ReadOnly, Labels: request.Labels, ReadRepos: request.ReadRepos, MaxBytes: request.MaxBytes,
 		CreatedAt: now.Latest, ExpiresAt: catalog.ComputeExpiry(now.Latest, request.TTLSeconds),
 	}
-	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
-		repository.CreatedBy = request.Target.TokenID
-	}
-	if request.Idempotency != nil && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
+	repository.CreatedBy = request.Target.TokenID
+	if request.Idempotency != nil {
 		repository.TokenKeyID = request.TokenKeyID
 	}
 	if request.Limits != nil {

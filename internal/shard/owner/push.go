@@ -52,9 +52,7 @@ func (l leader) submitPush(ctx context.Context, repository *model.Repository, wr
 		Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack,
 		AdmittedObjects: request.AdmittedObjects, RequiresNoRefs: request.RequiresNoRefs, Landing: request.Landing,
 	}
-	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
-		write.mutation.Pusher = &model.Pusher{Token: request.Target.TokenID, Label: request.Target.TokenLabel}
-	}
+	write.mutation.Pusher = &model.Pusher{Token: request.Target.TokenID, Label: request.Target.TokenLabel}
 	defer write.recordStages(ctx, time.Now())
 	if request.Landing.SharesParent() {
 		parent, err := l.pinParentVersion(ctx, repository)
@@ -178,9 +176,6 @@ func (l leader) decideBatch(repository *model.Repository, request *actorapi.Prep
 
 // addPushConditions has the catalog check the tokens and the quota of batch again when it applies command.
 func (l leader) addPushConditions(command *catalog.Command, repository *model.Repository, batch []*queuedWrite) {
-	if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
-		return
-	}
 	for _, write := range batch {
 		if write.call != nil {
 			command.Commit.ExpectedMaxBytes = &repository.MaxBytes
@@ -216,7 +211,7 @@ func (l leader) newCommitCommand(state *model.RepoState, batch []*queuedWrite, p
 		if write.stage != nil {
 			commit.Stages = append(commit.Stages, write.stage.id.Index)
 		}
-		if write.requester != nil && write.requester.Nonce != 0 && prepared.Change.Collection != nil && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
+		if write.requester != nil && write.requester.Nonce != 0 && prepared.Change.Collection != nil {
 			commit.CollectionResult = &catalog.CollectionResult{Nonce: write.requester.Nonce, ObjectCount: write.removed.RemovedObjectCount, Bytes: write.removed.RemovedBytes}
 		}
 		if isApplied && write.call != nil {

@@ -91,11 +91,7 @@ func (l leader) listAdvertisedRefs(ctx context.Context, state *model.RepoState, 
 		request := &actorapi.ListRefsRequest{Repo: *state, Limit: actorapi.MaxCachedRefs, NeedsRunData: true, KnownRuns: call.KnownRuns}
 		return callActor(ctx, l, state.ID, actorapi.ListRefs, request)
 	}
-	refs, err := l.listRefs(ctx, state)
-	if err == nil && refs.Omitted && !call.AcceptsRuns {
-		return callActor(ctx, l, state.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: *state})
-	}
-	return refs, err
+	return l.listRefs(ctx, state)
 }
 
 // listRefs omits a list of more than actorapi.MaxCachedRefs.
@@ -135,7 +131,6 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 	}
 	request := &actorapi.FetchRequest{Repo: l.getCurrentState(repository), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack}
 	if call.ProtocolV2 && uploadpack.IsListRefsRequest(call.Body) {
-		request.DefersLongList = call.DefersLongList
 		return l.serveListRefs(ctx, request)
 	}
 	request.ResumedVersion = call.ResumedVersion

@@ -26,9 +26,6 @@ const (
 
 // getRestoreWindow returns the value of catalog.Command.RestoreWindow for a deletion or an expiry.
 func (s *Service) getRestoreWindow() int64 {
-	if s.config.Directory.GetClusterVersion() < model.ClusterVersion3 {
-		return 0
-	}
 	return s.config.RestoreWindow.Milliseconds()
 }
 
@@ -58,8 +55,8 @@ func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall)
 		}
 		wasLive = true
 		command := &catalog.Command{Delete: &repository.State.ID, ByRepositoryToken: !call.Target.TokenRepo.IsZero()}
-		command.SkipsProtected = call.SkipsProtected && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4
-		command.RequiresUnwritten = call.RequiresUnwritten && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4
+		command.SkipsProtected = call.SkipsProtected
+		command.RequiresUnwritten = call.RequiresUnwritten
 		if !call.Purges && !command.RequiresUnwritten {
 			command.RestoreWindow = l.service.getRestoreWindow()
 		}

@@ -44,9 +44,6 @@ func (l leader) checkPushGracePeriod(target *shardapi.Target) error {
 
 // requireToken makes command fail if the token of target is revoked before the command is applied.
 func (l leader) requireToken(command *catalog.Command, target *shardapi.Target) *catalog.Command {
-	if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
-		return command
-	}
 	for _, token := range [...]model.TokenID{target.TokenID, target.TokenFamily} {
 		if !token.IsZero() && !slices.Contains(command.Tokens, token) {
 			command.Tokens = append(command.Tokens, token)
@@ -90,10 +87,7 @@ func (l leader) checkTokenHome(ctx context.Context, target *shardapi.Target) err
 }
 
 func (l leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
-	revocation := &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt}
-	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
-		revocation.KeepsDerived, revocation.FailsIfKept = call.KeepsDerived, call.FailsIfKept
-	}
+	revocation := &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt, KeepsDerived: call.KeepsDerived, FailsIfKept: call.FailsIfKept}
 	_, err := l.propose(&catalog.Command{Revoke: revocation})
 	return nil, err
 }

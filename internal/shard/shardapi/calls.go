@@ -63,7 +63,8 @@ type UploadResponse struct {
 
 // AdvertiseCall holds the arguments of Backend.Advertise.
 type AdvertiseCall struct {
-	// AcceptsRuns allows an omitted model.RefList. NeedsRunData and KnownRuns are those of actorapi.ListRefsRequest.
+	// AcceptsRuns is always set, and read only by release 06eae7c, which otherwise sends a long list whole.
+	// NeedsRunData and KnownRuns are those of actorapi.ListRefsRequest.
 	AcceptsRuns  bool               `msg:"ar,omitempty"`
 	NeedsRunData bool               `msg:"nr,omitempty"`
 	KnownRuns    []model.RefRunHash `msg:"kr,omitempty"`
@@ -100,7 +101,8 @@ type FetchCall struct {
 	Body       []byte
 	// IsFromGit is set if the client is git itself, and no other implementation.
 	IsFromGit bool `msg:"g,omitempty"`
-	// DefersLongList, OmitsPack and ResumedVersion are those of actorapi.FetchRequest.
+	// DefersLongList is like AdvertiseCall.AcceptsRuns.
+	// OmitsPack and ResumedVersion are those of actorapi.FetchRequest.
 	DefersLongList bool                   `msg:"dl,omitempty"`
 	OmitsPack      bool                   `msg:",omitempty"`
 	ResumedVersion *actorapi.FetchVersion `msg:"rv,omitempty"`

@@ -269,7 +269,6 @@ func (d *effectBuilder) recheckPack(ctx context.Context, store *odb.Store, work 
 func (d *effectBuilder) recordGarbage() {
 	isDeletion := func(change layer.RefChange) bool { return change.Entry.Ref.ID.IsZero() }
 	hasForcedUpdate := func(push model.Attribution) bool { return len(push.ForcedIndexes) > 0 }
-	isRecorded := d.clusterVersion >= model.ClusterVersion3
-	d.change.HasRewind = isRecorded && (slices.ContainsFunc(d.effect.Changes, isDeletion) || slices.ContainsFunc(d.effect.Attributions, hasForcedUpdate))
-	d.change.MayLeaveGarbage = isRecorded && (d.change.MayLeaveGarbage || d.change.HasRewind)
+	d.change.HasRewind = slices.ContainsFunc(d.effect.Changes, isDeletion) || slices.ContainsFunc(d.effect.Attributions, hasForcedUpdate)
+	d.change.MayLeaveGarbage = d.change.MayLeaveGarbage || d.change.HasRewind
 }

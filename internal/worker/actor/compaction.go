@@ -232,9 +232,7 @@ func (d *effectBuilder) addCompaction(ctx context.Context, input *compaction, me
 		if merged != nil {
 			d.addPack(merged, d.getOrdinalBeforePacks())
 			d.change.MayLeaveGarbage = true
-			if d.clusterVersion >= model.ClusterVersion3 {
-				d.change.CopiedBytes = merged.GetSize()
-			}
+			d.change.CopiedBytes = merged.GetSize()
 		}
 		d.change.CopiedTargets = input.CopiedTargets
 		return cmp.Or(d.replaceLineage(ctx, lineage), d.reloadStore(ctx))
@@ -313,7 +311,7 @@ func (d *effectBuilder) replaceLineage(ctx context.Context, lineage model.Lineag
 	if d.effect.CopiedRefs, err = d.host.listUncopiedRefs(ctx, d.inherited, d.base, lineage, math.MaxInt); err != nil {
 		return err
 	}
-	addCopiedRefBytes(&d.change, inherited.measureAddedRefs(d.refs)-d.inherited.measureAddedRefs(d.refs), d.clusterVersion)
+	addCopiedRefBytes(&d.change, inherited.measureAddedRefs(d.refs)-d.inherited.measureAddedRefs(d.refs))
 	d.inherited, d.change.Lineage = inherited, &lineage
 	return nil
 }
@@ -348,13 +346,9 @@ func (h *Host) listUncopiedRefs(ctx context.Context, inherited *inheritance, own
 }
 
 // addCopiedRefBytes exempts size bytes of refs from the repository's quota.
-func addCopiedRefBytes(change *model.Change, size int64, clusterVersion model.ClusterVersion) {
-	if clusterVersion >= model.ClusterVersion4 {
-		change.CopiedRefBytes += size
-		change.HasSeparateRefCredit = true
-	} else if clusterVersion == model.ClusterVersion3 {
-		change.CopiedBytes += max(size, 0)
-	}
+func addCopiedRefBytes(change *model.Change, size int64) {
+	change.CopiedRefBytes += size
+	change.HasSeparateRefCredit = true
 }
 
 // requestCompactions asks the node for the compactions that are due in own.

@@ -42,7 +42,8 @@ func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*acto
 		return nil, err
 	}
 	defer view.Release()
-	if request.DefersLongList && uploadpack.IsLongListRequest(&view.Refs, request.Repo.Format, request.Body, actorapi.MaxCachedRefs) {
+	if request.ProtocolV2 && uploadpack.IsListRefsRequest(request.Body) &&
+		uploadpack.IsLongListRequest(&view.Refs, request.Repo.Format, request.Body, actorapi.MaxCachedRefs) {
 		return &actorapi.FetchResponse{IsListDeferred: true}, nil
 	}
 	environment := &fetchEnvironment{ctx: ctx, host: h, view: view}

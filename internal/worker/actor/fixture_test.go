@@ -39,6 +39,8 @@ type testNode struct {
 	repositories        sync.Map // model.RepoID to *testRepository
 	commitCount         int
 	clusterVersion      model.ClusterVersion
+	// creditsRefsAsBytes makes the records those of cluster version 3, whose CopiedBytes included the copied refs.
+	creditsRefsAsBytes bool
 	// mergedRows holds StageResponse.Rows by StageResponse.PendingPack.
 	mergedRows map[string][]byte
 	// interceptDerive, if set, sees each Derive request and may fail it.
@@ -207,6 +209,9 @@ func (r *testRepository) commitEffect(effect []byte, change model.Change) {
 	}
 	r.state.ForkPoint = cmp.Or(change.ForkPoint, r.state.ForkPoint)
 	r.sizeBytes, r.copiedBytes = change.SizeBytes, r.copiedBytes+change.CopiedBytes
+	if r.node.creditsRefsAsBytes {
+		r.copiedBytes += max(change.CopiedRefBytes, 0)
+	}
 	r.copiedTargets = model.MergeTargetLists(model.MaxCopiedTargets, r.copiedTargets, change.CopiedTargets)
 	if change.Lineage != nil {
 		r.state.Lineage = *change.Lineage

@@ -61,11 +61,9 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 	ancestors := request.Repo.Lineage.Ancestors
 	lineage := &model.Lineage{Ancestors: ancestors, RestrictedCount: len(ancestors), Root: &start.ID, TagList: tags.list}
 	change := model.Change{EffectID: d.effect.ID, SizeBytes: d.change.SizeBytes, Lineage: lineage}
-	if request.ClusterVersion >= model.ClusterVersion3 {
-		change.CopiedBytes = change.SizeBytes
-	}
-	addCopiedRefBytes(&change, new(inheritance).measureAddedRefs(d.refs), request.ClusterVersion)
-	if hasCommit && request.ClusterVersion >= model.ClusterVersion3 {
+	change.CopiedBytes = change.SizeBytes
+	addCopiedRefBytes(&change, new(inheritance).measureAddedRefs(d.refs))
+	if hasCommit {
 		change.ForkPoint = new(parent.store.GetID(commit))
 	}
 	return &actorapi.ForkPointResponse{

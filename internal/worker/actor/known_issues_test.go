@@ -49,12 +49,12 @@ func TestHost_Fetch_knownIssueCannotRepeatThePlanOfAPrunedVersion(t *testing.T) 
 func TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs(t *testing.T) {
 	const largeBranch = "refs/heads/large"
 	parent := newTestNode(t).createRepository()
-	parent.node.clusterVersion = model.ClusterVersion3
+	parent.node.creditsRefsAsBytes = true
 	tip, large := parent.pushCommit(mainBranch), parent.pushRandomCommit(largeBranch, 50_000)
 	parent.deleteRef("refs/heads/topic", parent.pushCommit("refs/heads/topic"))
 	fork := parent.fork()
 	fork.push(fork.stageRequest(fork.newPruneRequest(0)))
-	fork.node.clusterVersion = model.ClusterVersion4
+	fork.node.creditsRefsAsBytes = false
 	updates := []model.RefUpdate{{Name: largeBranch, Old: large}}
 	for index := range 1000 {
 		updates = append(updates, model.RefUpdate{Name: fmt.Sprint("refs/tags/", index), New: tip})

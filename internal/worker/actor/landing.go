@@ -52,12 +52,9 @@ func (p *push) resolveLandings() {
 			p.mutation.Landing.Strategy = model.StrategyRebase
 		}
 	}
-	versionErr := protocol.CheckLandingVersion(p.mutation.Updates, p.effectBuilder.clusterVersion)
 	for index, update := range p.iterateRemaining {
 		switch {
 		case !protocol.IsLanding(*update):
-		case versionErr != nil:
-			p.rejectUpdate(index, versionErr.Error())
 		case p.isFromGit && protocol.ResolveLandingBranch(*update, "") == protocol.BranchPrefix:
 			// A resent push would land again if the default branch had changed.
 			p.rejectUpdate(index, "name the branch instead of HEAD, as in "+protocol.LandingPrefix+p.effectBuilder.state.DefaultBranch)
@@ -102,7 +99,7 @@ func (p *push) computeLandings(ctx context.Context, useObjects workspaceConsumer
 
 // describeLandedCommit returns model.Landing.Commit for the computed landing update.
 func (p *push) describeLandedCommit(update *model.RefUpdate) (*model.LandedCommit, error) {
-	if len(p.mutation.Landing.CopiedPaths) == 0 || update.New == update.Old || p.effectBuilder.clusterVersion < model.ClusterVersion4 {
+	if len(p.mutation.Landing.CopiedPaths) == 0 || update.New == update.Old {
 		return nil, nil
 	}
 	_, content, err := p.store.ReadObject(update.New)

@@ -200,6 +200,4 @@ func TestHost_Prepare_describesALandedRESTCommit(t *testing.T) {
 		require.NotNil(t, commit)
 		require.Equal(t, addTreeOfFiles(new(gittest.PackBuilder), names...), commit.Tree)
 	}
-	node.clusterVersion = model.ClusterVersion3
-	require.Nil(t, landFile("d"))
 }

@@ -188,10 +188,10 @@ func (d *effectBuilder) buildVersion(ctx context.Context) (*version, error) {
 		return nil, err
 	}
 	d.change.EffectID = d.effect.ID
-	if d.state.Seq == 0 && d.clusterVersion >= model.ClusterVersion3 {
+	if d.state.Seq == 0 {
 		d.change.ForkPoint = FindForkPoint(d.state, d.histories.committedRefs)
 		if d.change.ForkPoint == nil && len(d.state.Lineage.Ancestors) > 0 {
-			addCopiedRefBytes(&d.change, 0, d.clusterVersion) // See model.Repository.GetMaxUncreditedBytes.
+			addCopiedRefBytes(&d.change, 0) // See model.Repository.GetMaxUncreditedBytes.
 		}
 	}
 	d.change.SizeBytes = sumPackSizes(own)

@@ -84,7 +84,7 @@ func (h *Host) protectRecentLayers(ctx context.Context, input *housekeeping.Coll
 // The other former targets are among the copied objects, whose retention starts again.
 func (v *version) selectCopiedTargets(stage *actorapi.StageRequest, lineage model.Lineage) *model.TargetList {
 	keptCount := len(lineage.Ancestors)
-	if stage.ClusterVersion < model.ClusterVersion4 || keptCount == lineage.RestrictedCount {
+	if keptCount == lineage.RestrictedCount {
 		return nil
 	}
 	if len(stage.FormerTargets) == 0 {

@@ -188,7 +188,7 @@ func TestHost_Compact_keepsWhatARecentAncestorMergedFromItsParent(t *testing.T) 
 
 func TestHost_Compact_keepsTheCreditOfRefsThatClusterVersion3Copied(t *testing.T) {
 	node := newTestNode(t)
-	node.clusterVersion = model.ClusterVersion3
+	node.creditsRefsAsBytes = true
 	parent := node.createRepository()
 	tip, updates := parent.pushCommit(mainBranch), make([]model.RefUpdate, 1000)
 	for index := range updates {

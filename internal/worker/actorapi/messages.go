@@ -53,8 +53,6 @@ type FetchRequest struct {
 	// OmitsPack ends the response before any object is selected. Its SideBand then says
 	// whether a pack in side-band frames would follow.
 	OmitsPack bool `msg:",omitempty"`
-	// DefersLongList allows FetchResponse.IsListDeferred.
-	DefersLongList bool `msg:",omitempty"`
 	// ResumedVersion, unless it is nil, is the FetchResponse.Version of an earlier answer, which the plan has to repeat.
 	ResumedVersion *FetchVersion `msg:",omitempty"`
 }

@@ -108,12 +108,7 @@ func TestLoad_damagedPageMapIsHarmlessOrCorrupt(t *testing.T) {
 
 func TestCheckpoint_copiesUnlessItMayAppend(t *testing.T) {
 	h := newHistory(t, 1, 60, 20_000, 1000)
-	require.NoError(t, h.checkpoint(1, 40))
-	request := h.newRequest(41, 50)
-	request.ClusterVersion = model.ClusterVersion2
-	require.NoError(t, Checkpoint(h.directory, request, h.readRows))
-	require.EqualValues(t, initialSchemaVersion, sqlitefile.ReadUserVersion(h.readFile()))
-
+	require.NoError(t, h.checkpoint(1, 50))
 	locked, err := os.Open(GetPath(h.directory, h.repo))
 	require.NoError(t, err)
 	defer locked.Close()

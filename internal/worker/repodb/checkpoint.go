@@ -77,7 +77,7 @@ func createDatabase(path string, update *tableUpdate) error {
 }
 
 func updateDatabase(file *os.File, request *actorapi.CheckpointRequest, readRows RowsReader) error {
-	mayAppend := request.ClusterVersion >= model.ClusterVersion3 && tryLockFile(file)
+	mayAppend := tryLockFile(file)
 	return readOpenFile(descriptor(file.Fd()), file.Name(), request.Repo, request.FirstSeq-1, func(r *reader) error {
 		update := newTableUpdate(request, readRows, r.image.GetSize())
 		if err := update.readStoredState(r, request); err != nil {

@@ -32,9 +32,9 @@ type tableUpdate struct {
 // newTableUpdate returns the update of empty tables. storedBytes is the size of the tables that readStoredState will find.
 func newTableUpdate(request *actorapi.CheckpointRequest, readRows RowsReader, storedBytes int64) *tableUpdate {
 	u := &tableUpdate{repo: request.Repo, effects: request.Effects, readRows: readRows, addsRows: len(request.RowIndexes) > 0, kept: getRetention(request)}
-	u.limitsEventBytes = request.ClusterVersion >= model.ClusterVersion3 && storedBytes+int64(countFrameBytes(request.Effects)) > housekeeping.RetainedEventBytes
+	u.limitsEventBytes = storedBytes+int64(countFrameBytes(request.Effects)) > housekeeping.RetainedEventBytes
 	u.firstDroppedSeq = maxSeq
-	if request.GarbageMark != nil && request.ClusterVersion >= model.ClusterVersion4 {
+	if request.GarbageMark != nil {
 		u.firstDroppedSeq = request.GarbageMark.Seq
 	}
 	if len(request.PinnedSeqs) >= minPinsForPackSeqs {

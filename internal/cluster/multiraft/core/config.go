@@ -97,8 +97,6 @@ type Environment interface {
 	GetReplicas(shard model.ShardID) []model.NodeID
 	// CanDial reports whether a new connection to node has recently succeeded. It starts an attempt and does not wait for it.
 	CanDial(node model.NodeID) bool
-	// GetClusterVersion returns the version that every node is known to support.
-	GetClusterVersion() model.ClusterVersion
 	// ReportLiveness is told when a node that shares a group starts or stops being heard and healthy.
 	ReportLiveness(node model.NodeID, isLive bool)
 	// ReportDemotion is told when this node has demoted a lost voter. Unlike the other methods, it

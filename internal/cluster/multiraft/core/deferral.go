@@ -149,7 +149,6 @@ func (n *Node) ReleaseOverdueAppends() {
 // tickDeferral ends the wait of deferred records, and decides whether the node shares enough syncs to defer more.
 func (n *Node) tickDeferral() {
 	n.log.requiredOffset = n.log.endOffset
-	n.isBusy = n.config.BusyEntryCount > 0 && n.tickEntryCount >= n.config.BusyEntryCount &&
-		n.config.Environment.GetClusterVersion() >= model.ClusterVersion3
+	n.isBusy = n.config.BusyEntryCount > 0 && n.tickEntryCount >= n.config.BusyEntryCount
 	n.tickEntryCount = 0
 }

@@ -6,14 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
 
 // startBusyGroup returns a group whose leader is busy and has seen that slowest acknowledges late.
-func startBusyGroup(t *testing.T, version model.ClusterVersion) (g *testGroup, leader, fastest, slowest *testNode) {
+func startBusyGroup(t *testing.T) (g *testGroup, leader, fastest, slowest *testNode) {
 	g, leader, fastest, slowest = startThreeVoters(t)
-	g.clusterVersion, leader.node.config.BusyEntryCount = version, 1
+	leader.node.config.BusyEntryCount = 1
 	slowest.isSyncPaused = true
 	leader.proposeValue("a").requireSuccess()
 	slowest.isSyncPaused = false
@@ -28,7 +27,7 @@ func (n *testNode) passHoldInterval() {
 }
 
 func TestDeferral_slowestFollowerSyncsAtItsNextTick(t *testing.T) {
-	g, leader, fastest, slowest := startBusyGroup(t, model.ClusterVersion3)
+	g, leader, fastest, slowest := startBusyGroup(t)
 	leader.proposeValue("b").requireSuccess()
 	require.False(t, leader.node.HasUnsyncedRecords() || fastest.node.HasUnsyncedRecords() || leader.node.HasHeldAppends())
 	require.Equal(t, 1, leader.deferredBatchCount)
@@ -44,7 +43,7 @@ func TestDeferral_slowestFollowerSyncsAtItsNextTick(t *testing.T) {
 
 func TestDeferral_deferredFollowerReplacesAStalledVoter(t *testing.T) {
 	for stalledIndex := range 2 {
-		g, leader, _, _ := startBusyGroup(t, model.ClusterVersion3)
+		g, leader, _, _ := startBusyGroup(t)
 		g.nodes[stalledIndex].isSyncPaused = true
 		outcome := leader.proposeValue("b")
 		leader.passHoldInterval()
@@ -57,7 +56,7 @@ func TestDeferral_deferredFollowerReplacesAStalledVoter(t *testing.T) {
 }
 
 func TestDeferral_neverLeavesAFollowerFarBehind(t *testing.T) {
-	_, leader, _, slowest := startBusyGroup(t, model.ClusterVersion3)
+	_, leader, _, slowest := startBusyGroup(t)
 	for range 2 * appendsPerSelection {
 		leader.proposeValue("b").requireSuccess()
 		require.LessOrEqual(t, leader.log.commit-leader.getProgress(slowest.id).Match, uint64(maxDeferredEntries))
@@ -65,7 +64,7 @@ func TestDeferral_neverLeavesAFollowerFarBehind(t *testing.T) {
 }
 
 func TestDeferral_largeEntryIsSentAtOnceAfterTheHeldOnes(t *testing.T) {
-	_, leader, fastest, _ := startBusyGroup(t, model.ClusterVersion3)
+	_, leader, fastest, _ := startBusyGroup(t)
 	fastest.isSyncPaused = true
 	held := leader.proposeValue("b")
 	held.requirePending("one voter has synced")
@@ -74,17 +73,15 @@ func TestDeferral_largeEntryIsSentAtOnceAfterTheHeldOnes(t *testing.T) {
 	require.Zero(t, leader.deferredBatchCount)
 }
 
-func TestDeferral_needsABusyLeaderAndClusterVersion3(t *testing.T) {
-	for version, idleTickCount := range map[model.ClusterVersion]int{model.ClusterVersion2: 0, model.ClusterVersion3: 1} {
-		g, leader, fastest, _ := startBusyGroup(t, version)
-		g.runTicks(idleTickCount)
-		fastest.isSyncPaused = true
-		leader.proposeValue("b").requireSuccess()
-	}
+func TestDeferral_needsABusyLeader(t *testing.T) {
+	g, leader, fastest, _ := startBusyGroup(t)
+	g.runTicks(1)
+	fastest.isSyncPaused = true
+	leader.proposeValue("b").requireSuccess()
 }
 
 func TestDeferral_endsWithTheLeadership(t *testing.T) {
-	_, leader, fastest, _ := startBusyGroup(t, model.ClusterVersion3)
+	_, leader, fastest, _ := startBusyGroup(t)
 	fastest.isSyncPaused = true
 	outcome := leader.proposeValue("b")
 	require.True(t, leader.node.HasHeldAppends())

@@ -36,7 +36,7 @@ func (r *Replica) demoteLostVoter() {
 func (r *Replica) querySilentVoters() {
 	n := r.node
 	for _, silent := range r.dispatched.Voters {
-		if r.hearsVoter(silent) || n.config.Environment.GetClusterVersion() < model.ClusterVersion4 {
+		if r.hearsVoter(silent) {
 			continue
 		}
 		for _, other := range r.dispatched.Voters {

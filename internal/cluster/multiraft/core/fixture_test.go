@@ -22,11 +22,10 @@ const (
 // testGroup is one Raft group under the control of a script. Nothing happens between its calls,
 // and time passes only in runTicks.
 type testGroup struct {
-	t              *testing.T
-	nodes          []*testNode
-	bootCount      uint64
-	clusterVersion model.ClusterVersion
-	queue          []testBatch
+	t         *testing.T
+	nodes     []*testNode
+	bootCount uint64
+	queue     []testBatch
 	// blockedLinks holds the senders and receivers whose batches are lost.
 	blockedLinks map[[2]model.NodeID]bool
 }
@@ -76,7 +75,7 @@ type testNode struct {
 
 // startGroup returns a group of voterCount voters in which the first one leads.
 func startGroup(t *testing.T, voterCount int) *testGroup {
-	g := &testGroup{t: t, clusterVersion: model.SupportedClusterVersion, blockedLinks: map[[2]model.NodeID]bool{}}
+	g := &testGroup{t: t, blockedLinks: map[[2]model.NodeID]bool{}}
 	for index := range voterCount {
 		g.nodes = append(g.nodes, &testNode{group: g, id: model.NodeID(index + 1)})
 	}
@@ -361,5 +360,3 @@ type testRead struct{ outcome *testOutcome }
 func (r testRead) Complete(_ uint64, err error) { r.outcome.Complete(nil, err) }
 
 func (n *testNode) CanDial(model.NodeID) bool { return !n.failsDials }
-
-func (n *testNode) GetClusterVersion() model.ClusterVersion { return n.group.clusterVersion }

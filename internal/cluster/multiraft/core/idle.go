@@ -2,8 +2,6 @@ package core
 
 import (
 	"slices"
-
-	"gitfleet/internal/model"
 )
 
 // SkipIdleTicks advances the timers to the tick before the next heartbeat, if the node is idle and
@@ -29,7 +27,7 @@ func (n *Node) isQuiescent() bool {
 // timeout thus keeps its margin, and expires up to HeartbeatTicks later after a failure.
 
 func (n *Node) canOmitHeartbeat() bool {
-	return n.isQuiescent() && n.canLead() && n.config.Environment.GetClusterVersion() >= model.ClusterVersion3
+	return n.isQuiescent() && n.canLead()
 }
 
 func (n *Node) sendOrOmitHeartbeats() {

@@ -4,25 +4,20 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"gitfleet/internal/model"
 )
 
-func TestIdleNode_omitsEverySecondHeartbeatFromClusterVersion3(t *testing.T) {
+func TestIdleNode_omitsEverySecondHeartbeat(t *testing.T) {
 	const intervalCount = 20
-	for version, expectedCount := range map[model.ClusterVersion]int{model.ClusterVersion2: intervalCount, model.ClusterVersion3: intervalCount / 2} {
-		g, leader, second, _ := startThreeVoters(t)
-		g.clusterVersion = version
-		term := leader.getServingTerm()
-		g.runTicks(idleTicks + longTicks)
-		firstSequence := leader.node.getPeer(second.id).sentSequence
-		for range intervalCount * HeartbeatTicks {
-			g.runTicks(1)
-			require.Len(t, leader.GetStatus().CaughtUp, 2)
-		}
-		require.EqualValues(t, expectedCount, leader.node.getPeer(second.id).sentSequence-firstSequence)
-		require.Equal(t, term, leader.getServingTerm())
+	g, leader, second, _ := startThreeVoters(t)
+	term := leader.getServingTerm()
+	g.runTicks(idleTicks + longTicks)
+	firstSequence := leader.node.getPeer(second.id).sentSequence
+	for range intervalCount * HeartbeatTicks {
+		g.runTicks(1)
+		require.Len(t, leader.GetStatus().CaughtUp, 2)
 	}
+	require.EqualValues(t, intervalCount/2, leader.node.getPeer(second.id).sentSequence-firstSequence)
+	require.Equal(t, term, leader.getServingTerm())
 }
 
 func TestIdleNode_keepsTheMarginOfItsTimeouts(t *testing.T) {
