@@ -665,9 +665,9 @@ components:
       required: [name]
       properties:
         name: { type: string, description: "namespace/name" }
-        default_branch: { type: string, description: "By default, main." }
+        default_branch: { type: string, description: "By default, the first pushed branch." }
         ttl_seconds: { type: integer, format: int64 }
-        object_format: { type: string, enum: [sha1, sha256] }
+        object_format: { type: string, enum: [sha1, sha256], description: "By default, that of the first push." }
         deny_force_push: { type: boolean }
         landing: { $ref: "#/components/schemas/Landing" }
         max_bytes: { $ref: "#/components/schemas/MaxBytes" }

@@ -16,6 +16,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/client"
 	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
@@ -34,7 +35,7 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 	if len(source.refs) == 0 && !options.prunes {
 		return nil
 	}
-	relay := pushRelay{session: s, token: token, repositoryID: options.repositoryID, haves: source.haves, sentUpdates: new([]model.RefUpdate), isRefresh: options.existing != nil, transport: http.DefaultTransport.(*http.Transport).Clone()}
+	relay := pushRelay{session: s, token: token, repositoryID: options.repositoryID, haves: source.haves, objectFormat: source.objectFormat, sentUpdates: new([]model.RefUpdate), isRefresh: options.existing != nil, transport: http.DefaultTransport.(*http.Transport).Clone()}
 	relay.transport.ResponseHeaderTimeout = httpidle.DefaultTimeout
 	relay.transport.DisableKeepAlives = true // A push on a connection that the node has just closed would have an unknown outcome.
 	// Git only displays what follows the descriptor.
@@ -83,6 +84,7 @@ type pushRelay struct {
 	repositoryID  string
 	transport     *http.Transport
 	haves         []string
+	objectFormat  string
 	// sentUpdates has the commands of the last attempt that may have been applied.
 	sentUpdates *[]model.RefUpdate
 	isRefresh   bool
@@ -181,6 +183,7 @@ func (r pushRelay) relayAdvertisement(git io.Writer, advertisement io.Reader) er
 	if err != nil {
 		return err
 	}
+	packets = offerObjectFormat(packets, r.objectFormat)
 	packets, hasFlush := bytes.CutSuffix(packets, pktline.AppendFlush(nil))
 	if hasFlush {
 		for _, id := range r.haves {
@@ -190,6 +193,19 @@ func (r pushRelay) relayAdvertisement(git io.Writer, advertisement io.Reader) er
 	}
 	_, err = git.Write(packets)
 	return err
+}
+
+// offerObjectFormat converts the SHA-1 advertisement of an empty repository for a source in the format sha256.
+// The server then adopts that format, or rejects the push.
+func offerObjectFormat(packets []byte, format string) []byte {
+	const emptyRef = " capabilities^{}\x00object-format="
+	_, line, _ := pktline.NewReader(bytes.NewReader(packets)).ReadPacket() // git reports a malformed packet.
+	_, capabilities, isEmpty := strings.Cut(string(pktline.TrimNewline(line)), emptyRef+"sha1")
+	if !isEmpty || format != object.SHA256.String() {
+		return packets
+	}
+	zeroID := string(object.SHA256.AppendHex(nil, object.ID{}))
+	return pktline.AppendFlush(pktline.AppendLine(nil, zeroID, emptyRef, format, capabilities))
 }
 
 // readPushBody returns nil if git has nothing to push. Git closes its output only after a pack.

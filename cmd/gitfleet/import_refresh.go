@@ -32,7 +32,7 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 		return nil, err
 	}
 	switch {
-	case source.objectFormat != existing.ObjectFormat:
+	case !isEmpty && source.objectFormat != existing.ObjectFormat: // An empty repository may adopt the format.
 		return nil, fmt.Errorf("its object format is %s, and that of the source is %s", existing.ObjectFormat, source.objectFormat)
 	case !isEmpty && !options.isForced && source.refs[branchPrefix+existing.DefaultBranch] == "":
 		return nil, fmt.Errorf("the source lacks its default branch %q; pass --force if it is the right source", existing.DefaultBranch)

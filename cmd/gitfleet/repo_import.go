@@ -97,7 +97,11 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 	if err != nil {
 		return nil, err
 	}
-	options.ObjectFormat, options.DefaultBranch = source.objectFormat, branchPrefix+source.defaultBranch
+	options.ObjectFormat = source.objectFormat
+	// Otherwise the source has no branch, and the first pushed one becomes the default.
+	if name := branchPrefix + source.defaultBranch; source.refs[name] != "" || options.DefaultBranch != "" {
+		options.DefaultBranch = name
+	}
 	// A signal must not lose the response, without which the repository cannot be deleted.
 	uninterrupted := context.WithoutCancel(s.ctx)
 	created, err := s.client.CreateRepository(uninterrupted, options.CreateRequest)

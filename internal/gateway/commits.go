@@ -120,7 +120,9 @@ func (s *Server) pushLandingCommit(c *call, record *model.Repository, input api.
 func (s *Server) buildAndPush(c *call, record *model.Repository, request *shardapi.PushRequest, input *api.CommitRequest) (api.Commit, *model.PushResult, error) {
 	commit, pack, err := s.buildCommit(c, request.Target, input)
 	if err == nil {
-		request.Updates[0].New, err = record.State.Format.ParseID([]byte(commit.ID))
+		if request.Updates[0].New, err = record.State.Format.ParseID([]byte(commit.ID)); err != nil {
+			err = status.Errorf(status.Unavailable, "a first push has changed the object format meanwhile: %v", err)
+		}
 	}
 	commit = stripCommit(commit)
 	if err == nil && request.Idempotency != nil && request.Landing == nil {

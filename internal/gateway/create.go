@@ -33,6 +33,12 @@ func (s *Server) createRepository(c *call) error {
 		DenyForcePush: input.DenyForcePush,
 		MaxBytes:      input.MaxBytes,
 	}
+	if input.DefaultBranch == "" {
+		request.Adoptions |= model.AdoptsBranch
+	}
+	if input.ObjectFormat == "" {
+		request.Adoptions |= model.AdoptsFormat
+	}
 	return s.sendCreated(c, request, input.Labels, input.Landing, tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos})
 }
 

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"gitfleet/internal/gateway/packstream"
-	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
@@ -29,9 +28,13 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 	if source.target.ID == record.State.ID {
 		return s.backend.Push(c.ctx, request)
 	}
-	common, missingCount, err := s.findCommonCommits(c, source, request.Target)
-	if err != nil {
-		return nil, err
+	var common []string
+	var err error
+	missingCount := 1 // A repository that adopts the format of source has no commit.
+	if source.format == record.State.Format {
+		if common, missingCount, err = s.findCommonCommits(c, source, request.Target); err != nil {
+			return nil, err
+		}
 	}
 	if missingCount == 0 {
 		return s.backend.Push(c.ctx, request)
@@ -51,7 +54,7 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 			return result, err
 		}
 	}
-	stream, err := s.openMissingObjects(c, source, record.State.Format, common)
+	stream, err := s.openMissingObjects(c, source, common)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +73,7 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 	result, err := s.pushStream(c, *request, stream, false)
 	// Only a spooled pack is reduced, and only if its commits would be replaced on the tip of that moment.
 	for count := 0; count < maxSpooledAttempts && err == nil && cmp.Or(result.Rejections...) == protocol.UnreducedPackReason; count++ {
-		result, err = s.pushSpooledObjects(c, *request, source, record.State.Format, common)
+		result, err = s.pushSpooledObjects(c, *request, source, common)
 	}
 	// A copy is validated again, which fails for an object that the parent has admitted.
 	if mayShare && err == nil && strings.Contains(result.UnpackError, protocol.AdmitObjectsOption) {
@@ -92,8 +95,8 @@ func (s *Server) isFastForward(c *call, request *shardapi.PushRequest, common []
 	return len(ownCommits) == 0, err
 }
 
-func (s *Server) pushSpooledObjects(c *call, request shardapi.PushRequest, source mergeSource, format object.Format, haves []string) (*model.PushResult, error) {
-	stream, err := s.openMissingObjects(c, source, format, haves)
+func (s *Server) pushSpooledObjects(c *call, request shardapi.PushRequest, source mergeSource, haves []string) (*model.PushResult, error) {
+	stream, err := s.openMissingObjects(c, source, haves)
 	if err != nil {
 		return nil, err
 	}
@@ -135,8 +138,8 @@ func (s *Server) findCommonCommits(c *call, source mergeSource, target shardapi.
 }
 
 // openMissingObjects fetches source like a Git client that has the commits haves.
-func (s *Server) openMissingObjects(c *call, source mergeSource, format object.Format, haves []string) (*packstream.Stream, error) {
-	body := pktline.AppendLine(pktline.AppendLine(nil, "command=fetch"), "object-format=", format.String())
+func (s *Server) openMissingObjects(c *call, source mergeSource, haves []string) (*packstream.Stream, error) {
+	body := pktline.AppendLine(pktline.AppendLine(nil, "command=fetch"), "object-format=", source.format.String())
 	body = append(body, pktline.DelimiterPacket...)
 	for _, line := range [...]string{"thin-pack", "ofs-delta", "no-progress", "want " + source.commit} {
 		body = pktline.AppendLine(body, line)

@@ -8,6 +8,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
@@ -25,6 +26,7 @@ type mergeSource struct {
 	// ref is a full name. For a source that was given as an id, it is the default branch.
 	ref    string
 	commit string
+	format object.Format
 }
 
 // createMerge is a landing whose pack, if it needs one, comes from the source repository.
@@ -55,7 +57,7 @@ func (s *Server) pushMerge(c *call, record *model.Repository, input *api.MergeRe
 		return landing, err
 	}
 	request.Updates = []model.RefUpdate{{Name: protocol.LandingPrefix + protocol.BranchPrefix + branch}}
-	request.Updates[0].New, err = record.State.Format.ParseID([]byte(source.commit))
+	request.Updates[0].New, err = source.format.ParseID([]byte(source.commit))
 	if err != nil {
 		return landing, err
 	}
@@ -94,7 +96,7 @@ func (s *Server) resolveMergeSource(c *call, record *model.Repository, input *ap
 			return source, err
 		}
 	}
-	if sourceRecord.State.Format != record.State.Format {
+	if source.format = sourceRecord.State.Format; source.format != record.State.Format && !record.State.Adoptions.Has(model.AdoptsFormat) {
 		return source, status.Errorf(status.Invalid, "source_repo has object format %s: expected %s", sourceRecord.State.Format, record.State.Format)
 	}
 	source.target.ID = sourceRecord.State.ID

@@ -9,6 +9,34 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Adoptions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Adoptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Adoptions(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Adoptions) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z AdvertisementTag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -211,8 +239,8 @@ func (z Attributions) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.SizeBytes == 0 {
 		zb0001Len--
@@ -254,20 +282,24 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.HasRewind == false {
+	if z.DefaultBranch == "" {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.MayLeaveGarbage == false {
-		zb0001Len--
-		zb0001Mask |= 0x1000
-	}
-	if z.Collection == nil {
+	if z.HasRewind == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
+	if z.MayLeaveGarbage == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
+	if z.Collection == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -359,16 +391,28 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "DB"
+			o = append(o, 0xa2, 0x44, 0x42)
+			o = msgp.AppendString(o, z.DefaultBranch)
+		}
+		// string "OF"
+		o = append(o, 0xa2, 0x4f, 0x46)
+		o, err = z.Format.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "R"
 			o = append(o, 0xa1, 0x52)
 			o = msgp.AppendBool(o, z.HasRewind)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendBool(o, z.MayLeaveGarbage)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			if z.Collection == nil {
@@ -528,6 +572,18 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "DB":
+			z.DefaultBranch, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DefaultBranch")
+				return
+			}
+		case "OF":
+			bts, err = z.Format.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
 		case "R":
 			z.HasRewind, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -571,7 +627,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.ArrayHeaderSize
+	s = 3 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.AddedExtents {
 		s += z.AddedExtents[za0001].Msgsize()
 	}
@@ -593,7 +649,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.ForkPoint.Msgsize()
 	}
-	s += 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
+	s += 3 + msgp.StringPrefixSize + len(z.DefaultBranch) + 3 + z.Format.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
 	if z.Collection == nil {
 		s += msgp.NilSize
 	} else {
@@ -4165,8 +4221,8 @@ func (z *RepoSettings) Msgsize() (s int) {
 func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Seq == 0 {
 		zb0001Len--
@@ -4196,24 +4252,28 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.ForkBranches == nil {
+	if z.Adoptions == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.FirstRewindSeq == 0 {
+	if z.ForkBranches == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Namespace == 0 {
+	if z.FirstRewindSeq == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.OwnerTerm == 0 {
+	if z.Namespace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.OwnerTerm == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -4294,6 +4354,11 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "AD"
+			o = append(o, 0xa2, 0x41, 0x44)
+			o = msgp.AppendUint8(o, uint8(z.Adoptions))
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "FB"
 			o = append(o, 0xa2, 0x46, 0x42)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForkBranches)))
@@ -4301,17 +4366,17 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.ForkBranches[za0003])
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "R"
 			o = append(o, 0xa1, 0x52)
 			o = msgp.AppendUint64(o, z.FirstRewindSeq)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "w"
 			o = append(o, 0xa1, 0x77)
 			o = msgp.AppendUint64(o, z.Namespace)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "ot"
 			o = append(o, 0xa2, 0x6f, 0x74)
 			o = msgp.AppendUint64(o, z.OwnerTerm)
@@ -4465,17 +4530,27 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "AD":
+			{
+				var zb0006 uint8
+				zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Adoptions")
+					return
+				}
+				z.Adoptions = Adoptions(zb0006)
+			}
 		case "FB":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForkBranches")
 				return
 			}
-			if cap(z.ForkBranches) >= int(zb0006) {
-				z.ForkBranches = (z.ForkBranches)[:zb0006]
+			if cap(z.ForkBranches) >= int(zb0007) {
+				z.ForkBranches = (z.ForkBranches)[:zb0007]
 			} else {
-				z.ForkBranches = make([]string, zb0006)
+				z.ForkBranches = make([]string, zb0007)
 			}
 			for za0003 := range z.ForkBranches {
 				z.ForkBranches[za0003], bts, err = msgp.ReadStringBytes(bts)
@@ -4516,13 +4591,13 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RepoState) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 2 + z.Lineage.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Epochs) * (5 + msgp.Uint64Size + msgp.Uint64Size)) + 2 + z.Collected.Msgsize() + 2
+	s = 3 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 2 + z.Lineage.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Epochs) * (5 + msgp.Uint64Size + msgp.Uint64Size)) + 2 + z.Collected.Msgsize() + 2
 	if z.ForkPoint == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.ForkPoint.Msgsize()
 	}
-	s += 3 + msgp.ArrayHeaderSize
+	s += 3 + msgp.Uint8Size + 3 + msgp.ArrayHeaderSize
 	for za0003 := range z.ForkBranches {
 		s += msgp.StringPrefixSize + len(z.ForkBranches[za0003])
 	}

@@ -77,6 +77,8 @@ type RepoState struct {
 	// ForkPoint is the commit at which a fork's default branch started. The first effect sets it, from cluster version 3.
 	// An immediate collection that removes that commit sets it to the newest remaining ancestor.
 	ForkPoint *object.ID `msg:"F,omitempty"`
+	// Adoptions names those of DefaultBranch and Format that a write can still replace.
+	Adoptions Adoptions `msg:"AD,omitempty"`
 	// ForkBranches, from cluster version 4, lists the earlier values of DefaultBranch of a fork at Seq 0, oldest first.
 	ForkBranches []string `msg:"FB,omitempty"`
 	// FirstRewindSeq is the first effect with Change.HasRewind, or 0. Before it, no ref returns to an earlier value.
@@ -228,6 +230,9 @@ type Change struct {
 	CopiedTargets *TargetList `msg:"T,omitempty"`
 	// ForkPoint sets RepoState.ForkPoint if it is not nil.
 	ForkPoint *object.ID `msg:"F,omitempty"`
+	// DefaultBranch and Format, from cluster version 5, are set only for the RepoState.Adoptions of the repository.
+	DefaultBranch string        `msg:"DB,omitempty"`
+	Format        object.Format `msg:"OF,omitempty"`
 	// HasRewind is set, from cluster version 3, if the effect deletes a ref or makes a forced update.
 	HasRewind bool `msg:"R,omitempty"`
 	// MayLeaveGarbage and Collection need cluster version 3. The first is set if objects may have become unreachable.

@@ -92,7 +92,7 @@ func TestImport_emptyPartialAndOverriddenSource(t *testing.T) {
 	cli := startFixture(t).newCommandLine()
 	source := testcluster.NewWorkTree(t, "--object-format=sha256", "--initial-branch=trunk")
 	empty := runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/empty")
-	require.Equal(t, "sha256 trunk", empty.ObjectFormat+" "+empty.DefaultBranch)
+	require.Equal(t, "sha256 main", empty.ObjectFormat+" "+empty.DefaultBranch)
 
 	source.CommitFile("a", []byte("old"))
 	source.CommitFile("a", []byte("new"))

@@ -104,6 +104,13 @@ func (c *Client) Call(method, path string, body, result any) {
 // CreateRepository creates an empty repository.
 func (c *Client) CreateRepository(name string) (created api.Repository) {
 	c.t.Helper()
+	c.Call(http.MethodPost, "/v1/repos", api.CreateRequest{Name: name, DefaultBranch: "main"}, &created)
+	return created
+}
+
+// CreateWithDefaults is CreateRepository for a repository whose first push chooses the default branch.
+func (c *Client) CreateWithDefaults(name string) (created api.Repository) {
+	c.t.Helper()
 	c.Call(http.MethodPost, "/v1/repos", api.CreateRequest{Name: name}, &created)
 	return created
 }

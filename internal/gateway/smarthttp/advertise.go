@@ -47,6 +47,7 @@ func (e *exchange) advertisePush(ctx context.Context) error {
 	e.request.Connection.setAdvertisement(e.request, cmp.Or(e.request.Stamp, advertisement.Stamp))
 	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: isBesideOldRelease}
 	options := protocol.ReceivePackOptions{NamesAgent: isBesideOldRelease, NumbersHaves: strings.HasPrefix(e.request.UserAgent, "git/dulwich/")}
+	options.OffersSHA256 = advertisement.AdoptsFormat && acceptsFormatList(e.request.UserAgent)
 	if advertisement.Refs.Omitted {
 		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
 			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), advertisement.Refs.Haves, options)
@@ -55,6 +56,13 @@ func (e *exchange) advertisePush(ctx context.Context) error {
 	buffer := getBuffer()
 	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs, options)
 	return e.sendBuffer(ctx, header, buffer)
+}
+
+// acceptsFormatList reports whether userAgent names git 2 or later. go-git, which can name itself git/1.0,
+// fails on a repeated object-format.
+func acceptsFormatList(userAgent string) bool {
+	version, isGit := strings.CutPrefix(userAgent, "git/")
+	return isGit && version != "" && '2' <= version[0] && version[0] <= '9'
 }
 
 func (e *exchange) getAdvertisement(ctx context.Context, pushClient *shardapi.PushClient, protocolVersion int) (*shardapi.Advertisement, error) {

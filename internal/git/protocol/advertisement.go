@@ -129,6 +129,8 @@ type ReceivePackOptions struct {
 	NamesAgent bool
 	// NumbersHaves gives each `.have` line its own name. dulwich keeps one line of a name, and git ignores such names.
 	NumbersHaves bool
+	// OffersSHA256 lists that format after SHA-1. Git then pushes in the format of its own repository.
+	OffersSHA256 bool
 }
 
 // AppendReceivePackAdvertisement appends the response body of
@@ -145,6 +147,9 @@ func newReceivePackEncoder(buffer []byte, format object.Format, lineCount int, o
 	capabilities := receivePackCapabilities
 	if options.NamesAgent {
 		capabilities = receivePackCapabilities + " agent=gitfleet"
+	}
+	if options.OffersSHA256 {
+		capabilities = "object-format=sha256 " + capabilities
 	}
 	return advertisementEncoder{
 		buffer: appendServiceHeader(buffer, ReceivePackService, lineCount), format: format, capabilities: capabilities,

@@ -141,6 +141,8 @@ type Pin struct {
 	Landing        model.LandingMode `msg:"LM,omitempty"`
 	// RootID is the model.Repository.RootID of the fork. It needs cluster version 5.
 	RootID model.RepoID `msg:"RO,omitzero"`
+	// Adoptions needs cluster version 5 too.
+	Adoptions model.Adoptions `msg:"AD,omitempty"`
 	// UpdateSeqs lists the later versions that the fork has pinned.
 	UpdateSeqs []uint64 `msg:"u,omitempty"`
 	// IsDirect is that of the PinClaim that made the pin. Such a pin has no other field but Seq.

@@ -3451,8 +3451,8 @@ func (z *LostLayer) Msgsize() (s int) {
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.RootID.IsZero() {
 		zb0001Len--
@@ -3460,11 +3460,11 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.UpdateSeqs == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x100
 	}
 	if z.IsDirect == false {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3510,7 +3510,14 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		// string "AD"
+		o = append(o, 0xa2, 0x41, 0x44)
+		o, err = z.Adoptions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Adoptions")
+			return
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.UpdateSeqs)))
@@ -3518,7 +3525,7 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.UpdateSeqs[za0001])
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendBool(o, z.IsDirect)
@@ -3587,6 +3594,12 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RootID")
 				return
 			}
+		case "AD":
+			bts, err = z.Adoptions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Adoptions")
+				return
+			}
 		case "u":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3626,7 +3639,7 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pin) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size + 3 + z.Landing.Msgsize() + 3 + z.RootID.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.UpdateSeqs) * (msgp.Uint64Size)) + 2 + msgp.BoolSize
+	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size + 3 + z.Landing.Msgsize() + 3 + z.RootID.Msgsize() + 3 + z.Adoptions.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.UpdateSeqs) * (msgp.Uint64Size)) + 2 + msgp.BoolSize
 	return
 }
 

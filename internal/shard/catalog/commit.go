@@ -92,6 +92,7 @@ func (c *Catalog) isCommitCurrent(commit *Commit, repository *model.Repository) 
 	isClosed := func(stage uint64) bool { return getRow[numberRow](&c.overlay, appendNumber(stageTable, stage)) == nil }
 	return state.Seq == commit.ExpectedSeq &&
 		state.DefaultBranch == commit.ExpectedDefaultBranch &&
+		(commit.Effect.Change.DefaultBranch == "" || state.Adoptions.Has(model.AdoptsBranch)) &&
 		state.DenyForcePush == commit.ExpectedDenyForcePush &&
 		state.Landing == commit.ExpectedLanding &&
 		(commit.ExpectedMaxBytes == nil || *commit.ExpectedMaxBytes == repository.MaxBytes) &&
@@ -116,6 +117,7 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 	state.Seq++
 	c.recordEpoch(state)
 	state.EffectID = change.EffectID
+	state.AdoptSettings(change)
 	repository.SizeBytes = change.SizeBytes
 	if change.HasSeparateRefCredit && repository.CopiedBytes == 0 {
 		repository.HasSeparateRefCredit = true

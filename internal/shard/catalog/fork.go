@@ -49,7 +49,7 @@ func newPin(parent *model.Repository) *Pin {
 	state := &parent.State
 	pin := &Pin{
 		Seq: state.Seq, Lineage: state.Lineage, Format: state.Format, DefaultBranch: state.DefaultBranch, Landing: state.Landing,
-		InheritedBytes: parent.InheritedBytes + parent.SizeBytes,
+		InheritedBytes: parent.InheritedBytes + parent.SizeBytes, Adoptions: state.Adoptions,
 	}
 	if state.Seq > 0 {
 		pin.Lineage.Ancestors = append(slices.Clip(state.Lineage.Ancestors), state.GetSnapshot())
@@ -117,6 +117,7 @@ func (c *Catalog) finishFork(command *Command) Outcome {
 	fork.State.Lineage = finish.Pin.Lineage
 	fork.State.Format = finish.Pin.Format
 	fork.State.DefaultBranch = finish.Pin.DefaultBranch
+	fork.State.Adoptions = finish.Pin.Adoptions
 	fork.State.Landing = cmp.Or(fork.State.Landing, finish.Pin.Landing)
 	if finish.Effect != nil {
 		c.appendEffect(&fork, finish.Effect)

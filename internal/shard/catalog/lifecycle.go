@@ -81,7 +81,10 @@ func (c *Catalog) updateRepository(command *Command) Outcome {
 		repository.ExpiresAt = ComputeExpiry(command.Time, *settings.TTLSeconds)
 		c.scheduleExpiry(repository.ExpiresAt, key)
 	}
-	assignIfSet(&repository.State.DefaultBranch, settings.DefaultBranch)
+	if settings.DefaultBranch != nil {
+		repository.State.DefaultBranch = *settings.DefaultBranch
+		repository.State.Adoptions &^= model.AdoptsBranch
+	}
 	assignIfSet(&repository.State.DenyForcePush, settings.DenyForcePush)
 	assignIfSet(&repository.State.Landing, settings.Landing)
 	assignIfSet(&repository.ReadOnly, settings.ReadOnly)

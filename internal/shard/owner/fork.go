@@ -59,6 +59,9 @@ func (l leader) createFork(ctx context.Context, call *shardapi.CreateCall, repos
 		}
 		finish.Effect = &catalog.Effect{Change: point.Change, Data: point.Effect}
 		finish.Pin.DefaultBranch = point.DefaultBranch
+		if point.Change.ForkPoint != nil { // The fork starts with its default branch.
+			finish.Pin.Adoptions = 0
+		}
 	}
 	return l.proposeAttempt(l.requireToken(&catalog.Command{Time: repository.CreatedAt, FinishFork: finish}, &request.Target), call.Attempt, request.Idempotency)
 }

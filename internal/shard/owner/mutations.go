@@ -41,6 +41,9 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	if request.Idempotency != nil {
 		repository.TokenKeyID = request.TokenKeyID
 	}
+	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
+		repository.State.Adoptions = request.Adoptions
+	}
 	if request.Limits != nil {
 		l.service.limitFork(repository, request.Limits)
 	}

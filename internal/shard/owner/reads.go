@@ -47,6 +47,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 		return nil, err
 	}
 	response.Advertisement.DefaultBranch = state.DefaultBranch
+	response.Advertisement.AdoptsFormat = state.Adoptions.Has(model.AdoptsFormat)
 	if call.ForPush {
 		if err := l.checkPushAllowed(repository, diskspace.MinForWrites); err != nil {
 			return nil, err
@@ -67,8 +68,8 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 	return response, err
 }
 
-// advertiseCapabilities returns the object format, which is all that protocol v2 advertises. Only a
-// refusal needs a confirmed read, because each later request repeats the checks of target and format.
+// advertiseCapabilities returns the object format, which is all that protocol v2 advertises. Only a refusal, and
+// a format that can still change, need a confirmed read, because each later request repeats the checks of both.
 func (l leader) advertiseCapabilities(ctx context.Context, target *shardapi.Target) (*shardapi.AdvertiseResponse, error) {
 	if err := l.checkTokenHome(ctx, target); err != nil {
 		return nil, err
@@ -78,7 +79,7 @@ func (l leader) advertiseCapabilities(ctx context.Context, target *shardapi.Targ
 		repository, err = findTarget(c, target)
 		return err
 	}
-	if l.viewCatalog(ctx, findRepository) != nil {
+	if l.viewCatalog(ctx, findRepository) != nil || repository.State.Adoptions.Has(model.AdoptsFormat) {
 		if err := l.viewConfirmedCatalog(ctx, findRepository); err != nil {
 			return nil, err
 		}
@@ -97,7 +98,8 @@ func (l leader) listAdvertisedRefs(ctx context.Context, state *model.RepoState, 
 // listRefs omits a list of more than actorapi.MaxCachedRefs.
 func (l leader) listRefs(ctx context.Context, state *model.RepoState) (*model.RefList, error) {
 	cached, found := l.service.refs.GetIfPresent(state.ID)
-	if found && cached.seq >= state.Seq {
+	// A later list may have the ids of another object format, or belong to another default branch.
+	if found && cached.seq >= state.Seq && (cached.seq == state.Seq || state.Adoptions == 0) {
 		return cached.list, nil
 	}
 	refs, err := callActor(ctx, l, state.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: *state, Limit: actorapi.MaxCachedRefs})

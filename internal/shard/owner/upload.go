@@ -34,6 +34,10 @@ func (l leader) uploadSpool(ctx context.Context, call *shardapi.PushCall) (*shar
 	response, err := s.buildAndReplicate(ctx, request.Spool, func() (*actorapi.StageResponse, error) {
 		stageRequest := s.newRequest(repository)
 		stageRequest.AdmittedObjects = request.AdmittedObjects
+		if stageRequest.Repo.Adoptions.Has(model.AdoptsFormat) {
+			// If another format is adopted meanwhile, the actor rejects the updates before it opens the pack.
+			stageRequest.Repo.Format = request.SpoolFormat
+		}
 		if request.Landing != nil && request.Landing.HidesReplacedCommits {
 			stageRequest.Merge = &actorapi.Mutation{Updates: request.Updates, Landing: request.Landing}
 		}

@@ -57,6 +57,8 @@ type CreateRequest struct {
 	TokenKeyID    uint32            `msg:",omitempty"`
 	MaxBytes      int64             `msg:",omitempty"`
 	Landing       model.LandingMode `msg:",omitempty"`
+	// Adoptions names those of DefaultBranch and Format that the client has omitted.
+	Adoptions model.Adoptions `msg:",omitempty"`
 	// Limits is set for a fork that a repository token makes.
 	Limits *ForkLimits `msg:",omitempty"`
 }
@@ -77,6 +79,8 @@ type Advertisement struct {
 	// Stamp is set for a push, unless PushClient.IsStamped is. With NeedsStamp, the client must post to a URL that has it.
 	Stamp      model.PushStamp `msg:"S,omitzero"`
 	NeedsStamp bool            `msg:"N,omitempty"`
+	// AdoptsFormat is set if a push may have another format than Format.
+	AdoptsFormat bool `msg:"AF,omitempty"`
 	// AllowsMarker makes a gateway of release 06eae7c set PushRequest.HasMarker.
 	AllowsMarker bool `msg:"M,omitempty"`
 }
@@ -119,6 +123,8 @@ type PushRequest struct {
 	// Spool, which the gateway may still be writing.
 	Pack  []byte
 	Spool *model.Extent
+	// SpoolFormat is set for an upload, which may lack Updates. It is their object format.
+	SpoolFormat object.Format `msg:",omitempty"`
 	// With Idempotency, an applied push records IdempotencyRecord for Backend.GetIdempotencyRecord.
 	Idempotency       *model.Idempotency
 	IdempotencyRecord []byte `msg:"Receipt"`

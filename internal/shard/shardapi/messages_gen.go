@@ -348,8 +348,8 @@ func (z *AdvertiseResponse) Msgsize() (s int) {
 func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Stamp.IsZero() {
 		zb0001Len--
@@ -359,9 +359,13 @@ func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.AllowsMarker == false {
+	if z.AdoptsFormat == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.AllowsMarker == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -400,6 +404,11 @@ func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.NeedsStamp)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "AF"
+			o = append(o, 0xa2, 0x41, 0x46)
+			o = msgp.AppendBool(o, z.AdoptsFormat)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "M"
 			o = append(o, 0xa1, 0x4d)
 			o = msgp.AppendBool(o, z.AllowsMarker)
@@ -456,6 +465,12 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NeedsStamp")
 				return
 			}
+		case "AF":
+			z.AdoptsFormat, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AdoptsFormat")
+				return
+			}
 		case "M":
 			z.AllowsMarker, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -476,7 +491,7 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Advertisement) Msgsize() (s int) {
-	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize() + 2 + z.Stamp.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize
+	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize() + 2 + z.Stamp.Msgsize() + 2 + msgp.BoolSize + 3 + msgp.BoolSize + 2 + msgp.BoolSize
 	return
 }
 
@@ -1073,8 +1088,8 @@ func (z *CreateCall) Msgsize() (s int) {
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.KeepsTags == false {
 		zb0001Len--
@@ -1094,7 +1109,7 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Limits == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1196,7 +1211,14 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Landing")
 			return
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		// string "Adoptions"
+		o = append(o, 0xa9, 0x41, 0x64, 0x6f, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o, err = z.Adoptions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Adoptions")
+			return
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Limits"
 			o = append(o, 0xa6, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x73)
 			if z.Limits == nil {
@@ -1367,6 +1389,12 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Landing")
 				return
 			}
+		case "Adoptions":
+			bts, err = z.Adoptions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Adoptions")
+				return
+			}
 		case "Limits":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1449,7 +1477,7 @@ func (z *CreateRequest) Msgsize() (s int) {
 	for za0001 := range z.ReadRepos {
 		s += z.ReadRepos[za0001].Msgsize()
 	}
-	s += 11 + msgp.Uint32Size + 9 + msgp.Int64Size + 8 + z.Landing.Msgsize() + 7
+	s += 11 + msgp.Uint32Size + 9 + msgp.Int64Size + 8 + z.Landing.Msgsize() + 10 + z.Adoptions.Msgsize() + 7
 	if z.Limits == nil {
 		s += msgp.NilSize
 	} else {
@@ -3647,8 +3675,8 @@ func (z PushClient) Msgsize() (s int) {
 func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -3802,6 +3830,13 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Spool")
 				return
 			}
+		}
+		// string "SpoolFormat"
+		o = append(o, 0xab, 0x53, 0x70, 0x6f, 0x6f, 0x6c, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.SpoolFormat.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SpoolFormat")
+			return
 		}
 		// string "Idempotency"
 		o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
@@ -3983,6 +4018,12 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "SpoolFormat":
+			bts, err = z.SpoolFormat.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SpoolFormat")
+				return
+			}
 		case "Idempotency":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4040,7 +4081,7 @@ func (z *PushRequest) Msgsize() (s int) {
 	} else {
 		s += z.Spool.Msgsize()
 	}
-	s += 12
+	s += 12 + z.SpoolFormat.Msgsize() + 12
 	if z.Idempotency == nil {
 		s += msgp.NilSize
 	} else {

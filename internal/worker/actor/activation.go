@@ -37,9 +37,9 @@ type version struct {
 }
 
 // matches reports whether v is the version that state names. Comparing the effect id is
-// what keeps a prepared version invisible unless it has committed.
+// what keeps a prepared version invisible unless it has committed. Version 0 can be loaded in either format.
 func (v *version) matches(state *model.RepoState) bool {
-	return v != nil && v.own.Seq == state.Seq && v.own.EffectID == state.EffectID
+	return v != nil && v.inherited.format == state.Format && v.own.Seq == state.Seq && v.own.EffectID == state.EffectID
 }
 
 func (v *version) estimateSize() int64 {

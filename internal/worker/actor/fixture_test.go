@@ -208,6 +208,7 @@ func (r *testRepository) commitEffect(effect []byte, change model.Change) {
 		r.state.Collected = model.CollectedVersions{Start: change.Collection.FirstSeq, End: r.state.Seq}
 	}
 	r.state.ForkPoint = cmp.Or(change.ForkPoint, r.state.ForkPoint)
+	r.state.AdoptSettings(&change)
 	r.sizeBytes, r.copiedBytes = change.SizeBytes, r.copiedBytes+change.CopiedBytes
 	if r.node.creditsRefsAsBytes {
 		r.copiedBytes += max(change.CopiedRefBytes, 0)

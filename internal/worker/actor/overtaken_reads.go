@@ -20,9 +20,10 @@ func (a *actor) recordState(state *model.RepoState) {
 //
 // The later state is replaced whole, so it accounts for a collection or a new lineage between the two. It must be of the
 // same term: one of an earlier term may belong to a history that a forced recovery has dropped. An unwritten state stays,
-// because it loads nothing, and its first push can change the object format. See journal/design/overtaken-reads.md.
+// because it loads nothing, and its first push can change the object format. So does a state that has yet
+// to adopt its default branch, which the caller names in an advertisement. See journal/design/overtaken-reads.md.
 func (h *Host) AdvanceOvertakenState(ctx context.Context, state *model.RepoState) {
-	if state.OwnerTerm == 0 || state.Seq == 0 {
+	if state.OwnerTerm == 0 || state.Seq == 0 || state.Adoptions != 0 {
 		return
 	}
 	active := h.resident.pinActor(ctx, state.ID, state.Lineage.Ancestors)

@@ -93,6 +93,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	response := &actorapi.PrepareResponse{Results: make([]model.PushResult, len(request.Mutations))}
 	for index := range request.Mutations {
 		changeCount := len(d.effect.Changes)
+		d.adoptFormat(ctx, request.Mutations[index].Updates)
 		if mutation := &request.Mutations[index]; mutation.Landing.SharesParent() {
 			response.Results[index], err = d.addParentUpdate(ctx, mutation)
 		} else {
@@ -122,7 +123,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		requestCompactions(response, result.own)
 	}
 	if result.refs.Len() <= actorapi.MaxCachedRefs {
-		response.Refs = result.listRefs(request.Repo.DefaultBranch, request.Repo.Collected.End > 0 || d.change.Collection != nil)
+		response.Refs = result.listRefs(d.state.DefaultBranch, request.Repo.Collected.End > 0 || d.change.Collection != nil)
 	}
 	return response, nil
 }

@@ -184,6 +184,7 @@ func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, wor
 		d.nextOrdinal++
 	}
 	d.addRefChanges(accepted)
+	d.adoptDefaultBranch(accepted)
 	return nil
 }
 

@@ -1,0 +1,47 @@
+package actor
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/layer"
+)
+
+// adoptFormat lets updates select the object format, if none was chosen and no earlier mutation of the batch was
+// accepted. The selection has an effect only if one of updates is accepted.
+func (d *effectBuilder) adoptFormat(ctx context.Context, updates []model.RefUpdate) {
+	if !d.state.Adoptions.Has(model.AdoptsFormat) || !d.isEmpty() {
+		return
+	}
+	format := model.FindUpdateFormat(updates)
+	d.state, d.inherited = new(*d.state), new(*d.inherited) // The request and the committed version keep theirs.
+	d.state.Format, d.inherited.format, d.change.Format = format, format, format
+	d.store = d.host.newStore(d.inherited, nil).WithAccount(quota.FromContext(ctx))
+}
+
+// adoptDefaultBranch makes a branch of accepted the default branch, if none was chosen. Of several, it
+// takes main, then master, then the first one. Later mutations of the batch see the choice.
+func (d *effectBuilder) adoptDefaultBranch(accepted []layer.RefChange) {
+	if !d.state.Adoptions.Has(model.AdoptsBranch) {
+		return
+	}
+	var branches []string
+	for index := range accepted {
+		// The repository has no branch, so each change of one creates it.
+		if branch, isBranch := strings.CutPrefix(accepted[index].Entry.Ref.Name, protocol.BranchPrefix); isBranch {
+			branches = append(branches, branch)
+		}
+	}
+	for _, branch := range slices.Concat([]string{"main", "master"}, branches) {
+		if slices.Contains(branches, branch) {
+			d.state = new(*d.state)
+			d.state.DefaultBranch, d.change.DefaultBranch = branch, branch
+			d.state.Adoptions &^= model.AdoptsBranch
+			return
+		}
+	}
+}
