@@ -38,6 +38,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Failing each call of a write in turn](design/failed-calls.md)
 - [Fault testing on real processes](design/fault-testing.md)
 - [Keepalives during a fetch](design/fetch-keepalives.md)
+- [The first push chooses the default branch and the object format](design/first-push-settings.md)
 - [Flaky tests](design/flaky-tests.md)
 - [Forced recovery](design/forced-recovery.md)
 - [Updating a fork from its parent](design/fork-updates.md)
