@@ -1,5 +1,7 @@
 # An import overwrote a repository that took the name meanwhile
 
+Its fallbacks for 5c1499f are superseded by [the upgrade policy](../design/upgrade-policy.md).
+
 - **Found by** an independent model-run test of the command line.
 - **Symptom:** If the repository was deleted and its name reused during a refresh, the refresh overwrote the new repository's refs and settings, and reported success. A first import failed, and advised deleting the new repository.
 - **Cause:** A refresh, and a push with `--admit-objects`, addressed the repository by name with the caller's token. The cleanup took the refusal of its own token for a failed deletion.

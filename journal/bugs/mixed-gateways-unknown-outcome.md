@@ -1,5 +1,7 @@
 # Open: a rejected push gets an unknown outcome while releases are mixed
 
+Superseded by [the upgrade policy](../design/upgrade-policy.md): no node of 5c1499f runs beside this release.
+
 - **Found by** an independent model-run test of upgrades, behind a TCP load balancer.
 - **Symptom:** The advertisement came from an upgraded node, and the POST reached a node of 5c1499f. The loser of a race got `an earlier copy may have been applied` instead of a rejection, in 5 of 5 pushes. Nothing is lost, and it ends with the upgrade.
 - **Cause:** An upgraded gateway offers the marker and closes the connection. A gateway of 5c1499f takes a marked POST that starts a connection for git's own resend.
