@@ -1026,7 +1026,7 @@ components:
       additionalProperties: false
       required: [recovery_id, lost_shards, unreadable_repositories]
       properties:
-        recovery_id: { type: string, description: "A banned node answers 503 to a request that has this value in X-Gitfleet-Recovery-Id." }
+        recovery_id: { type: string, description: "A banned node answers 502 to a request that has this value in X-Gitfleet-Recovery-Id." }
         lost_shards: { type: array, items: { type: integer }, description: "They have no surviving replica, and must be recreated." }
         unreadable_repositories: { type: array, items: { type: string }, description: "They have lost a pack or their database, and so have the forks that inherit it." }
     Recovery:

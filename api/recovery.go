@@ -1,6 +1,6 @@
 package api
 
-// RecoveryIDHeader in a request makes a node answer 503 unless it belongs to the cluster that this forced recovery has
+// RecoveryIDHeader in a request makes a node answer 502 unless it belongs to the cluster that this forced recovery has
 // left. In the response of /readyz, it is the node's last recovery if the request named an earlier one or none.
 const RecoveryIDHeader = "X-Gitfleet-Recovery-Id"
 

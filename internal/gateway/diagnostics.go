@@ -29,7 +29,7 @@ func serveHealth(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteS
 
 func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
 	if err := s.checkRecoveryID(request.Header); err != nil { // The monitor server bypasses ServeHTTP.
-		writeJSONError(writer, err)
+		writeRefusal(writer, request, err)
 		return
 	}
 	s.announceRecoveryID(writer, request)

@@ -58,13 +58,18 @@ func (s *Server) announceRecoveryID(writer http.ResponseWriter, request *http.Re
 	}
 }
 
-// writeRefusal answers a Git or REST request that the node does not serve.
+// writeRefusal answers a request that the node does not serve. A load balancer gets 502, which no other
+// answer of a node has, so that it can pass a read to another node and avoid this one.
 func writeRefusal(writer http.ResponseWriter, request *http.Request, err error) {
-	if _, _, isGit := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery); isGit {
+	_, _, isGit := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery)
+	switch {
+	case getField(request.Header, api.RecoveryIDHeader) != "":
+		http.Error(writer, err.Error(), http.StatusBadGateway)
+	case isGit:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
+	default:
+		writeJSONError(writer, err)
 	}
-	writeJSONError(writer, err)
 }
 
 // NewBannedServer returns the server of a node whose disk is banned. It answers /healthz, so that no supervisor

@@ -40,7 +40,7 @@ by a leader that still counted a lost node in its quorum. After the first barrie
 a forced replica now awaits the report of each of those without a timeout.
 
 Old nodes that reach no survivor [cannot know of the ban](../bugs/returning-majority.md#serving-before-any-contact-cannot-be-prevented). So a
-load balancer sends the recovery id with each request, and a node that lacks it answers 503. haproxy learns the id from its health checks,
+load balancer sends the recovery id with each request, and a node that lacks it answers 502. With 503, nginx could avoid old nodes only by also avoiding every node that reports a leaderless shard. haproxy learns the id from its health checks,
 and accepts a new one only from a node that has the previous one. nginx has neither health checks nor shared variables, so the operator enters it.
 
 ## Options
@@ -73,10 +73,12 @@ refusal to continue a map of a later epoch, and the recovery of single shards.
 - Records are never removed. One has 9 bytes for each node, and a command adds about two.
 - An owner remembers checked layers in memory. In a shard that has ever been recovered, the first push to a fork after a restart needs that shard's leader.
 - A node that was removed without `--accept-data-loss` is admitted and not awaited, because its disk may have the only copy of a pack.
-- If the cached map of a node that joined after a recovery is damaged, the node has lost its records, and is banned until its disk is emptied.
+- No peer can replace the records of a node that joined after a recovery, so it stores them twice. If both files are damaged, it is banned until its disk is emptied.
 
 ## Wrong guesses
 
 - I skipped a ban if an earlier record named the same process. Without a placement leader the map keeps the old process of a
   node that has rejoined, so its second disk would have stayed unbanned. Each command now writes its own ban.
 - I let a node trust a peer without data. Such a peer can have copied the other cluster's records, which would have banned the survivor.
+- I repeated the order to a leaderless shard at each poll. Each order ended the running election, so a survivor that was last in the
+  order of preference never became leader: 3 of 32 tests timed out. A shard now gets one order in 5 s.

@@ -192,6 +192,10 @@ func TestForceRecover_oldQuorumAcknowledgesNothingThroughTheShippedProxies(t *te
 	s.survivor.Start()
 	testcluster.WaitUntil(t, func() error { return connect(haproxy).TryCall(http.MethodGet, "/v1/repos/"+s.names[0], nil, nil) })
 	s.requireTips(connect(haproxy), recoveredTip)
+	testcluster.WaitUntil(t, func() error { return connect(nginx).TryCall(http.MethodGet, "/v1/repos/"+s.names[0], nil, nil) })
+	for range 2 * len(targets) {
+		connect(nginx).Call(http.MethodGet, "/v1/repos/"+s.names[0], nil, nil)
+	}
 }
 
 func TestForceRecover_changesNothingUnlessEverySilentNodeIsNamed(t *testing.T) {

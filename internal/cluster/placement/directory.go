@@ -24,7 +24,7 @@ const (
 
 // Directory is a node's cached copy of the placement map. It is persisted, so that a restarted
 // node finds its peers and routes requests while the system shard has no leader.
-// No safety property depends on the age of the map. The same file holds the node's recovery records.
+// No safety property depends on the age of the map. It also holds the node's recovery records.
 type Directory struct {
 	*versiongate.Gate
 	// rootDirectory holds the cached map and the system shard's checkpoint.
@@ -79,8 +79,9 @@ func OpenDirectory(dataDirectory string, self model.NodeID, gate *versiongate.Ga
 		return nil, err
 	}
 	d.savedVersion, d.savedRequests, d.pendingRequests = stored.Map.Version, stored.PendingRequests, stored.PendingRequests
-	d.savedRecoveries = newRecoveryView(stored.Recoveries)
-	d.recoveries.Store(d.savedRecoveries)
+	if err := d.loadRecoveries(stored.Recoveries); err != nil {
+		return nil, err
+	}
 	d.setMap(&stored.Map)
 	return d, nil
 }
@@ -251,6 +252,11 @@ func (d *Directory) saveMap() error {
 	}
 	if view.Version == d.savedVersion && slices.Equal(pendingRequests, d.savedRequests) && recoveries == d.savedRecoveries {
 		return nil
+	}
+	if recoveries != d.savedRecoveries {
+		if err := writeMapFile(d.getRecoveriesPath(), &storedMap{Recoveries: recoveries.records}); err != nil {
+			return err
+		}
 	}
 	if err := writeMapFile(d.getCachePath(), &storedMap{Map: *view.Map, PendingRequests: pendingRequests, Recoveries: recoveries.records}); err != nil {
 		return err

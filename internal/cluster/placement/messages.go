@@ -249,6 +249,6 @@ type storedMap struct {
 	Map      plan.Map      `msg:"m"`
 	// PendingRequests, from cluster version 4, are the idempotency records that no placement leader has stored yet.
 	PendingRequests []plan.Request `msg:"rq,omitempty"`
-	// Recoveries, from cluster version 5, is only in the cached map.
+	// Recoveries, from cluster version 5, is only in the cached map and in the file "recoveries".
 	Recoveries []recoveryRecord `msg:"rc,omitempty"`
 }

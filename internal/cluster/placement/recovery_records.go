@@ -3,6 +3,7 @@ package placement
 import (
 	"crypto/sha256"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -92,6 +93,22 @@ func newRecoveryView(records recoveryRecords) *recoveryView {
 
 func (d *Directory) getRecoveries() *recoveryView { return d.recoveries.Load() }
 
+// getRecoveriesPath names a second copy of the records. No peer can replace them: without them the disk may be banned.
+func (d *Directory) getRecoveriesPath() string { return filepath.Join(d.rootDirectory, "recoveries") }
+
+// loadRecoveries merges the records of the cached map with the second copy. If those differ, saveMap writes both again.
+func (d *Directory) loadRecoveries(cached recoveryRecords) error {
+	second, err := readMapFile(d.getRecoveriesPath())
+	if err != nil {
+		return err
+	}
+	d.recoveries.Store(newRecoveryView(second.Recoveries))
+	if added := d.addRecoveries(cached); len(added) == 0 && len(cached) == len(second.Recoveries) {
+		d.savedRecoveries = d.getRecoveries()
+	}
+	return nil
+}
+
 // GetHandshakeID returns the value that must be equal in two connected nodes, or the empty string until the node has a map.
 func (d *Directory) GetHandshakeID() string {
 	if clusterID := d.GetClusterID(); clusterID != "" {
@@ -120,5 +137,7 @@ func (d *Directory) addRecoveries(records recoveryRecords) (added recoveryRecord
 // dropForeignRecoveries removes the records that an empty node has copied from another cluster than clusterID.
 func (d *Directory) dropForeignRecoveries(clusterID string) {
 	isForeign := func(record recoveryRecord) bool { return record.ClusterID != clusterID }
-	d.recoveries.Store(newRecoveryView(slices.DeleteFunc(slices.Clone(d.getRecoveries().records), isForeign)))
+	if records := d.getRecoveries().records; slices.ContainsFunc(records, isForeign) {
+		d.recoveries.Store(newRecoveryView(slices.DeleteFunc(slices.Clone(records), isForeign)))
+	}
 }

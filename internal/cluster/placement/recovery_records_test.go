@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,4 +85,16 @@ func TestService_AdoptRecoveries_stopsOnlyForANodeThatItHasNotBanned(t *testing.
 	require.Equal(t, []string{"ours"}, reopened.getRecoveries().ids)
 	require.Equal(t, []uint64{0, 1}, []uint64{reopened.GetShardEpoch(0), reopened.GetShardEpoch(1)})
 	require.Equal(t, model.ClusterVersion5, reopened.GetClusterVersion())
+}
+
+func TestDirectory_keepsItsRecoveriesIfEitherFileIsDamaged(t *testing.T) {
+	path := t.TempDir()
+	d := openTestDirectory(t, path, 1)
+	d.addRecoveries(recoveryRecords{{ID: "first"}, {ID: "second"}})
+	for _, damaged := range []string{d.getCachePath(), d.getRecoveriesPath(), d.getCachePath()} {
+		require.NoError(t, d.saveMap())
+		require.NoError(t, os.Truncate(damaged, 20))
+		d = openTestDirectory(t, path, 1)
+		require.Equal(t, []string{"first", "second"}, d.getRecoveries().ids)
+	}
 }

@@ -51,6 +51,8 @@ type Options struct {
 	Bug  Bug
 	// StepsClock adds steps of one wall clock, and requests that start deadlines.
 	StepsClock bool
+	// ForcesRecovery ends the faults with the loss of two machines and a forced recovery.
+	ForcesRecovery bool
 	// Trace, if not nil, receives a line for each fault and change of role.
 	Trace io.Writer
 }
@@ -136,12 +138,14 @@ func Run(options Options) (counters Counters, err error) {
 
 // endFaults heals the cluster. Most histories first leave one fault in force, and require service.
 func (s *simulation) endFaults() {
-	switch s.random.IntN(6) {
-	case 0, 1:
+	switch ending := s.random.IntN(6); {
+	case s.ForcesRecovery:
+		s.checkForcedRecovery()
+	case ending < 2:
 		s.checkRemovalAfterLoss()
-	case 2, 3:
+	case ending < 4:
 		s.checkRestartsAfterLoss()
-	case 4:
+	case ending == 4:
 		s.checkBrokenLink()
 	default:
 		s.stopFaults()
