@@ -53,7 +53,7 @@ func parseGitHead(request *http.Request, operation smarthttp.Operation, name str
 		UserAgent:       getField(request.Header, "User-Agent"),
 		ContentEncoding: getField(request.Header, "Content-Encoding"),
 		RequestID:       getField(request.Header, api.RequestIDHeader),
-		ExpectedID:      getField(request.Header, api.RepositoryIDHeader),
+		ExpectedID:      getExpectedID(request.Header),
 		ContentLength:   request.ContentLength,
 	}
 	if operation == smarthttp.Push || operation == smarthttp.AdvertisePush {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"net/url"
@@ -129,6 +130,15 @@ func checkConditionHeaders(header http.Header) error {
 		}
 	}
 	return nil
+}
+
+// getExpectedID returns the api.RepositoryIDHeader of a Git request. An empty or repeated one gives an invalid id.
+func getExpectedID(header http.Header) string {
+	values := header[api.RepositoryIDHeader]
+	if len(values) == 0 {
+		return ""
+	}
+	return cmp.Or(strings.Join(values, ","), "(empty)")
 }
 
 // refuseBodyFields fails if a DELETE has a body with fields. Ignoring it would drop a condition such as if_unwritten.

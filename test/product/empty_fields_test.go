@@ -58,6 +58,7 @@ func TestBlankOrRepeatedLimit_isRefusedInsteadOfIgnored(t *testing.T) {
 	}
 	f.requireStatus(400, f.AdminToken, "DELETE", path, map[string]any{"if_unwritten": true})
 	f.requireStatus(400, f.AdminToken, "DELETE", path, nil, api.RepositoryIDHeader, "")
+	f.requireStatus(400, f.AdminToken, "GET", "/team/app.git/info/refs?service=git-receive-pack", nil, api.RepositoryIDHeader, "")
 
 	cli := f.newCommandLine()
 	cli.requireFailure("is repeated", "repo", "fork", "team/app", "team/new", "--ttl=1h", "--ttl=0")
