@@ -67,6 +67,11 @@ binary would elect a leader above the recovered term and replace the recovered h
 Deleted: the two ranges of epoch increments, the comparison of log epochs in a second recovery, the placement leader's
 refusal to continue a map of a later epoch, and the recovery of single shards.
 
+## Measured
+
+Six nodes, 96 forks with a parent each, and 24 leaderless shards for 45 s: of the 12 forks whose parent's shard alone was leaderless,
+0 took no push, where 06eae7c blocked 12. The 8 pushes of two returning nodes were all restored from their salvages, in each of three runs.
+
 ## Costs
 
 - `remove --accept-data-loss` and `recreate-shard` wait for every other node, and the removed node returns only on an empty disk.
