@@ -385,6 +385,20 @@ paths:
           description: The events of a repository's feed, with repo and repo_id.
           content: { text/event-stream: {} }
         default: { $ref: "#/components/responses/Error" }
+  /v1/namespaces/{namespace}/audit:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+    get:
+      operationId: listAuditRecords
+      summary: List the audit records of a namespace from the last 72 hours
+      parameters:
+        - { name: cursor, in: query, schema: { type: string }, description: "The next_cursor of a page or the cursor of a record. Without it, the page starts at the oldest record." }
+        - { $ref: "#/components/parameters/Limit" }
+      responses:
+        "200":
+          description: One page, oldest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/AuditPage" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/namespaces/{namespace}/object-search:
     parameters:
       - { $ref: "#/components/parameters/Namespace" }
@@ -478,6 +492,18 @@ paths:
         "200":
           description: The state of the cluster.
           content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/audit:
+    get:
+      operationId: listClusterAuditRecords
+      summary: List the audit records of the last 72 hours that belong to no namespace
+      parameters:
+        - { name: cursor, in: query, schema: { type: string }, description: "The next_cursor of a page or the cursor of a record. Without it, the page starts at the oldest record." }
+        - { $ref: "#/components/parameters/Limit" }
+      responses:
+        "200":
+          description: One page, oldest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/AuditPage" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/traffic:
     get:
@@ -728,6 +754,30 @@ components:
       required: [ids]
       properties:
         ids: { type: array, minItems: 1, maxItems: 1000, items: { type: string }, description: Full ids of objects of any type. }
+    AuditRecord:
+      type: object
+      required: [cursor, time, method, path, outcome, request_id]
+      properties:
+        cursor: { type: string, description: Continues the audit log after this record. }
+        time: { type: string, format: date-time }
+        method: { type: string, description: "The method of the request, or EXPIRE." }
+        path: { type: string }
+        body: { type: string, description: The decoded request body as JSON text. It is truncated after 8 KiB. }
+        outcome: { type: string, enum: [applied, started, refused, unknown], description: Only an operation with several steps has another outcome than applied. }
+        request_id: { type: string }
+        repo: { type: string, description: "The repository that was changed, or for which a token was minted." }
+        repo_id: { type: string }
+        client_address: { type: string }
+        token_id: { type: string, description: "The caller's token, or admin. An expiry has none." }
+        token_label: { type: string }
+        issued_token_id: { type: string, description: The token that the change has created. }
+    AuditPage:
+      type: object
+      required: [records, next_cursor, incomplete]
+      properties:
+        records: { type: array, items: { $ref: "#/components/schemas/AuditRecord" } }
+        next_cursor: { type: string, nullable: true, description: It is null on the last page. The cursor of the last record then finds later ones. }
+        incomplete: { type: boolean, description: A record after the cursor of the request has expired. }
     ObjectSearchPage:
       type: object
       required: [holders, unsearched, next_cursor]

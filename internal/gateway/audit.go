@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"encoding/json"
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -14,64 +14,55 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// serveAuditedRoute logs every change that was or may have been applied, except the changes of refs,
-// which the feeds record. Unlike the log of failures, it has no rate limit.
+// serveAuditedRoute logs every change that was or may have been applied, except the changes of refs, which the
+// feeds record. The line is a copy of what the audit log stores (audit_record.go), and a crash can lose it.
 func (s *Server) serveAuditedRoute(c *call, route *route) error {
 	if route.method == http.MethodGet || route.path == objectSearchPath || route.permission == auth.Push {
 		return s.serveRoute(c, route)
 	}
-	if s.config.IsLogBacklogged != nil && s.config.IsLogBacklogged() {
-		return status.Errorf(status.Unavailable, "the log output of this node is blocked, so it cannot record the change in the audit log")
-	}
-	c.auditRecord, c.isBackupCall = s.config.AuditLog.NewRecord(), route.metrics == backupMetrics
 	err := panics.CatchPanic(status.OutcomeUnknown, func() error { return s.serveRoute(c, route) })
-	if !c.isAudited() {
-		return err
+	outcome := model.AuditApplied
+	if !c.hasBegun {
+		outcome = classifyOutcome(err)
 	}
-	outcome := "applied"
-	if c.isReplay {
-		outcome = "replayed"
+	// The calls of a backup or restore that set no input change nothing that a user can see.
+	if outcome != model.AuditRefused && (route.metrics != backupMetrics || c.input != nil) {
+		failpoint.WaitIfHeld(failpoint.RequestAudit)
+		c.logChange(outcome)
 	}
-	if err != nil && !c.hasBegun {
-		if code := getPublicCode(status.GetCode(err)); code != status.OutcomeUnknown && code != status.Internal {
-			c.auditRecord.Discard()
-			return err
-		}
-		outcome = "unknown"
-	}
-	failpoint.WaitIfHeld(failpoint.RequestAudit)
-	c.auditRecord.Write(c.listAuditAttributes(outcome)...)
 	return err
 }
 
-// isAudited is false for the calls of a backup or restore that set no input.
-func (c *call) isAudited() bool {
-	return c.auditRecord != nil && (!c.isBackupCall || c.input != nil)
-}
-
-// saveAuditRecord must precede the change, which can commit although this process ends.
-func (c *call) saveAuditRecord() {
-	if c.isAudited() {
-		c.auditRecord.Save(c.listAuditAttributes("unknown")...)
+// classifyOutcome returns what err, which may be nil, tells about a change.
+func classifyOutcome(err error) model.AuditOutcome {
+	if err == nil {
+		return model.AuditApplied
 	}
+	if code := getPublicCode(status.GetCode(err)); code == status.OutcomeUnknown || code == status.Internal {
+		return model.AuditUnknown
+	}
+	return model.AuditRefused
 }
 
-func (c *call) listAuditAttributes(outcome string) []any {
+func (c *call) logChange(outcome model.AuditOutcome) {
+	record, outcomeText := c.describeChange(), outcome.String()
+	if c.isReplay && outcome == model.AuditApplied {
+		outcomeText = "replayed"
+	}
 	attributes := []any{
-		"method", c.method, "path", auth.RedactTokens(c.request.URL.RequestURI()), "outcome", outcome, "request_id", c.id,
-		"client_address", findClientAddress(c.request, c.config.TrustedProxies).String(), "token_id", formatTokenID(c.claims.ID),
+		"method", record.Method, "path", record.Path, "outcome", outcomeText, "request_id", record.RequestID,
+		"client_address", record.ClientAddress, "token_id", formatTokenID(record.TokenID),
 	}
-	if c.claims.Label != "" {
-		attributes = append(attributes, "token_label", c.claims.Label)
+	if record.TokenLabel != "" {
+		attributes = append(attributes, "token_label", record.TokenLabel)
 	}
-	if c.input != nil {
-		body, _ := json.Marshal(c.input) // input was decoded from JSON.
-		attributes = append(attributes, "body", auth.RedactTokens(string(body)))
+	if record.Body != "" {
+		attributes = append(attributes, "body", record.Body)
 	}
 	if !c.issuedToken.IsZero() {
 		attributes = append(attributes, "issued_token_id", c.issuedToken.String())
 	}
-	return attributes
+	slog.Info("audit", attributes...)
 }
 
 func formatTokenID(id model.TokenID) string {

@@ -126,11 +126,12 @@ func forwardToOwner[Q, R any, P interface {
 
 func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 	published := request.Repository
+	request.Audit = nil
 	if err := request.Validate(); err != nil || published == nil {
 		return err
 	}
 	c.input = map[string]string{"name": published.Name, "id": request.Import.Repo.String(), "source_id": published.Origin.Source.Repo.String()}
-	c.saveAuditRecord()
+	request.Audit = c.newAuditRecord(model.GetNamespace(published.Name))
 	var err error
 	if !published.ParentID.IsZero() {
 		err = c.checkShard(published.ParentID.Shard())

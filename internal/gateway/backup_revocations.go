@@ -33,13 +33,16 @@ func (c *backupCall) restoreRevocations() ([]byte, error) {
 		return nil, err
 	}
 	c.input = map[string]int{"token_count": len(request.Tokens)}
-	c.saveAuditRecord()
+	return nil, c.server.auditOperation(c.call, func() error { return c.revokeInEachShard(request.Tokens) })
+}
+
+func (c *backupCall) revokeInEachShard(tokens []model.TokenID) error {
 	err := c.server.config.Router.CallEachShard(c.ctx, func(ctx context.Context, shard model.ShardID) error {
-		_, err := router.Call(ctx, c.server.config.Router, backupapi.RestoreRevocations, &backupapi.Revocations{Shard: uint32(shard), Tokens: request.Tokens})
+		_, err := router.Call(ctx, c.server.config.Router, backupapi.RestoreRevocations, &backupapi.Revocations{Shard: uint32(shard), Tokens: tokens})
 		return err
 	})
 	if err != nil {
-		return nil, status.Errorf(status.OutcomeUnknown, "the tokens may be revoked in some shards only; repeat the request: %v", err)
+		return status.Errorf(status.OutcomeUnknown, "the tokens may be revoked in some shards only; repeat the request: %v", err)
 	}
-	return nil, nil
+	return nil
 }

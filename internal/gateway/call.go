@@ -17,7 +17,6 @@ import (
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/auditlog"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
@@ -48,9 +47,6 @@ type call struct {
 	isRefUnchanged bool
 	// issuedToken is the id of the token in the response, if there is one.
 	issuedToken model.TokenID
-	// auditRecord is nil unless the route is audited. isBackupCall is valid with it.
-	auditRecord  *auditlog.Record
-	isBackupCall bool
 }
 
 // serveCall runs handler and reports its error: as JSON, or by aborting a response that has begun.
@@ -138,7 +134,6 @@ func (s *Server) serveRoute(c *call, route *route) error {
 		return err
 	}
 	if route.class == nil {
-		c.saveAuditRecord()
 		return route.handler(c)
 	}
 	var err error
@@ -153,7 +148,6 @@ func (s *Server) serveRoute(c *call, route *route) error {
 	if err := c.reservation.Enter(c.ctx, route.class); err != nil {
 		return err
 	}
-	c.saveAuditRecord()
 	return route.handler(c)
 }
 

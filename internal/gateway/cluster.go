@@ -22,7 +22,9 @@ func (s *Server) drainNode(c *call) error {
 
 // changeCluster runs operation once for the call's key, which is private to the node or shard in the path.
 func (s *Server) changeCluster(c *call, statusCode int, operation func() error) (err error) {
-	c.isReplay, err = s.config.Cluster.RunOnce(c.ctx, deriveIdempotency(c.getIdempotency(), c.request.URL.Path), operation)
+	c.isReplay, err = s.config.Cluster.RunOnce(c.ctx, deriveIdempotency(c.getIdempotency(), c.request.URL.Path), func() error {
+		return s.auditOperation(c, operation)
+	})
 	return c.sendEmpty(statusCode, err)
 }
 

@@ -105,6 +105,7 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 
 // createRecord answers a repeated request also if one of its read_repos has since been deleted.
 func (s *Server) createRecord(c *call, request *shardapi.CreateRequest, options tokenOptions) (*model.Repository, error) {
+	request.Target = c.addAuditRecord(request.Target)
 	request.Idempotency, request.TokenKeyID = c.getIdempotency(), s.authority.GetActiveKeyID()
 	readRepoIDs, resolveErr := s.resolveReadRepos(c, options)
 	if resolveErr == nil {

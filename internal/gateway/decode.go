@@ -35,11 +35,7 @@ func (c *call) decodeBody(input any, limit int64) error {
 		return err
 	}
 	c.input = input
-	if err := decodeJSON(body, input); err != nil {
-		return err
-	}
-	c.saveAuditRecord()
-	return nil
+	return decodeJSON(body, input)
 }
 
 func (c *call) readBody(limit int64) ([]byte, error) {

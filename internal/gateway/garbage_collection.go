@@ -18,7 +18,7 @@ func (s *Server) collectGarbage(c *call) error {
 	if input.Prune != "" && input.Prune != api.PruneExpired && input.Prune != api.PruneNow {
 		return status.Errorf(status.Invalid, "prune is %.40q: expected %q or %q", input.Prune, api.PruneNow, api.PruneExpired)
 	}
-	result, err := s.backend.CollectGarbage(c.ctx, shardapi.CollectCall{Target: c.getTarget(), IsImmediate: input.Prune == api.PruneNow, Idempotency: c.getIdempotency()})
+	result, err := s.backend.CollectGarbage(c.ctx, shardapi.CollectCall{Target: c.addAuditRecord(c.getTarget()), IsImmediate: input.Prune == api.PruneNow, Idempotency: c.getIdempotency()})
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
@@ -114,9 +115,14 @@ func recordOnce[T any](s *Server, c *call, name string, idempotency *model.Idemp
 	if result, err = compute(); err != nil || idempotency == nil {
 		return result, err
 	}
+	return putIdempotencyRecord(s, c, c.claims.NewTarget(name), idempotency, result)
+}
+
+// putIdempotencyRecord returns the result that is recorded under idempotency, which may be that of a concurrent request.
+func putIdempotencyRecord[T any](s *Server, c *call, target shardapi.Target, idempotency *model.Idempotency, result T) (T, error) {
 	data, err := encodeIdempotencyRecord(result)
 	if err == nil {
-		data, err = s.backend.PutIdempotencyRecord(c.ctx, c.claims.NewTarget(name), *idempotency, data)
+		data, err = s.backend.PutIdempotencyRecord(c.ctx, target, *idempotency, data)
 	}
 	if err != nil {
 		return result, err

@@ -181,7 +181,7 @@ func (s *Server) executeDeletion(c *call, plan deletionPlan, template shardapi.C
 	for name, id := range plan.Repositories {
 		group.Go(func() error {
 			change := template
-			change.Target, change.Idempotency = c.claims.NewTarget(name), deriveIdempotency(template.Idempotency, id.String())
+			change.Target, change.Idempotency = c.addAuditRecord(c.claims.NewTarget(name)), deriveIdempotency(template.Idempotency, id.String())
 			change.Target.ID = id
 			err := s.backend.DeleteWithOptions(c.ctx, change)
 			mutex.Lock()

@@ -30,7 +30,8 @@ func (s *Server) forceRecover(c *call) error {
 	if !acceptsDataLoss {
 		return status.Errorf(status.Invalid, "writes that only the lost nodes store will be lost: confirm with accept_data_loss=true")
 	}
-	if c.isReplay, err = s.config.Cluster.RunOnce(c.ctx, c.getIdempotency(), func() error { return s.config.Cluster.ForceRecover(c.ctx, lost) }); err != nil {
+	recoverShards := func() error { return s.config.Cluster.ForceRecover(c.ctx, lost) }
+	if c.isReplay, err = s.config.Cluster.RunOnce(c.ctx, c.getIdempotency(), func() error { return s.auditOperation(c, recoverShards) }); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, lossScanTimeout)

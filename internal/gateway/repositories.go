@@ -61,7 +61,7 @@ func (s *Server) updateRepository(c *call) error {
 	if settings == (model.RepoSettings{}) {
 		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only, deny_force_push, landing, max_bytes or labels")
 	}
-	record, err := s.backend.Update(c.trackReplay(), c.getTarget(), settings, c.getIdempotency())
+	record, err := s.backend.Update(c.trackReplay(), c.addAuditRecord(c.getTarget()), settings, c.getIdempotency())
 	if err != nil {
 		return err
 	}
@@ -78,16 +78,16 @@ func (s *Server) deleteRepository(c *call) error {
 		if purges {
 			return status.Errorf(status.Invalid, "purge and if_unwritten exclude each other: if_unwritten already deletes without a restore window")
 		}
-		change := shardapi.ChangeCall{Target: c.getTarget(), Idempotency: c.getIdempotency(), RequiresUnwritten: true}
+		change := shardapi.ChangeCall{Target: c.addAuditRecord(c.getTarget()), Idempotency: c.getIdempotency(), RequiresUnwritten: true}
 		return c.sendEmpty(http.StatusNoContent, s.backend.DeleteWithOptions(c.trackReplay(), change))
 	}
 	if !purges {
-		return c.sendEmpty(http.StatusNoContent, s.backend.Delete(c.trackReplay(), c.getTarget(), c.getIdempotency()))
+		return c.sendEmpty(http.StatusNoContent, s.backend.Delete(c.trackReplay(), c.addAuditRecord(c.getTarget()), c.getIdempotency()))
 	}
 	if err := c.claims.CheckPermission(auth.Manage); err != nil {
 		return err
 	}
-	return c.sendEmpty(http.StatusNoContent, s.backend.Purge(c.trackReplay(), c.getTarget(), c.getIdempotency()))
+	return c.sendEmpty(http.StatusNoContent, s.backend.Purge(c.trackReplay(), c.addAuditRecord(c.getTarget()), c.getIdempotency()))
 }
 
 func (s *Server) restoreRepository(c *call) error {
@@ -101,7 +101,7 @@ func (s *Server) restoreRepository(c *call) error {
 	if err := validateTTL(input.TTLSeconds, MaxTTLSeconds); err != nil {
 		return err
 	}
-	record, err := s.backend.Restore(c.trackReplay(), c.getTarget(), input.TTLSeconds, c.getIdempotency())
+	record, err := s.backend.Restore(c.trackReplay(), c.addAuditRecord(c.getTarget()), input.TTLSeconds, c.getIdempotency())
 	if err != nil {
 		return err
 	}

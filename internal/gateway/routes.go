@@ -43,6 +43,7 @@ func (s *Server) listRoutes() []route {
 		{"GET", repositoryPath + "/placement", auth.Read, s.getPlacement, initial, catalogMetrics, ""},
 		{"GET", "/v1/namespaces/{namespace}", auth.List, s.getNamespaceUsage, content, catalogMetrics, ""},
 		{"GET", "/v1/namespaces/{namespace}/events", auth.List, s.streamNamespaceEvents, content, feedMetrics, "cursor"},
+		{"GET", "/v1/namespaces/{namespace}/audit", auth.Manage, s.listAuditRecords, content, catalogMetrics, "cursor limit"},
 		{"POST", objectSearchPath, auth.List, s.searchObjects, content, adminMetrics, "cursor limit"},
 		{"DELETE", "/v1/namespaces/{namespace}", auth.Manage, s.deleteNamespace, content, adminMetrics, "force purge"},
 
@@ -67,6 +68,7 @@ func (s *Server) listRoutes() []route {
 		{"POST", "/v1/backup/{operation}", auth.Administer, s.serveBackupCall, nil, backupMetrics, ""},
 
 		{"GET", "/v1/cluster", auth.Administer, s.getCluster, nil, adminMetrics, ""},
+		{"GET", "/v1/cluster/audit", auth.Administer, s.listAuditRecords, content, adminMetrics, "cursor limit"},
 		{"GET", "/v1/cluster/traffic", auth.Administer, s.getTraffic, nil, adminMetrics, ""},
 		{"POST", "/v1/cluster/nodes/{node}/drain", auth.Administer, s.drainNode, nil, adminMetrics, ""},
 		{"DELETE", "/v1/cluster/nodes/{node}", auth.Administer, s.removeNode, nil, adminMetrics, "accept_data_loss"},

@@ -25,7 +25,6 @@ import (
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/filestore"
-	"gitfleet/internal/support/auditlog"
 	"gitfleet/internal/support/connlimit"
 )
 
@@ -70,9 +69,6 @@ type Config struct {
 	WorkerProfiles http.HandlerFunc
 	// PublicURL is the base of every `remote`. If it is empty, the request's host is used.
 	PublicURL string
-	// IsLogBacklogged reports whether an audit record could be dropped. It may be nil.
-	IsLogBacklogged func() bool
-	AuditLog        *auditlog.Log
 	// TrustedProxies lists the senders whose X-Forwarded-For names the client in the audit log.
 	TrustedProxies []netip.Prefix
 	// MaxRepositoryBytes limits the repositories that have no max_bytes.
@@ -97,6 +93,9 @@ type Server struct {
 	// stopping ends when Shutdown starts. Ref feeds would otherwise never finish.
 	stopping  context.Context
 	stopFeeds context.CancelFunc
+	// running ends when Shutdown returns. Until then, audit records wait for an available shard.
+	running     context.Context
+	stopRunning context.CancelFunc
 }
 
 // New returns a server and registers its internal methods on config.Network.
@@ -104,6 +103,7 @@ func New(config Config) (*Server, error) {
 	config.PublicURL = strings.TrimRight(config.PublicURL, "/")
 	s := &Server{config: config, backend: config.Backend, authority: config.Authority, admission: admission.NewController(config.TemporaryDirectory)}
 	s.stopping, s.stopFeeds = context.WithCancel(context.Background())
+	s.running, s.stopRunning = context.WithCancel(context.Background())
 	tlsConfig, err := newTLSConfig(s.stopping, config.TLSCertificateFile, config.TLSKeyFile)
 	if err != nil {
 		return nil, err
@@ -126,6 +126,7 @@ func (s *Server) Serve(listener net.Listener) { s.http.Serve(listener) }
 // Shutdown stops accepting connections and waits for running requests. When ctx ends, it aborts them.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stopFeeds()
+	defer s.stopRunning()
 	return s.http.Shutdown(ctx)
 }
 

@@ -85,15 +85,7 @@ func (s *Server) mintToken(c *call) error {
 	if err := s.checkTokenOptions(c, options); err != nil {
 		return err
 	}
-	// The idempotency record holds the claims, so no token is stored.
-	claims, err = recordOnce(s, c, claims.Subject, c.getIdempotency(), func() (auth.Claims, error) {
-		if err := s.bindToRepository(c, &claims); err != nil {
-			return claims, err
-		}
-		readRepoIDs, err := s.resolveReadRepos(c, options)
-		options.applyToClaims(&claims, readRepoIDs)
-		return claims, err
-	})
+	claims, err = s.commitClaims(c, claims, options)
 	if err != nil {
 		return err
 	}
@@ -111,6 +103,37 @@ func (s *Server) mintToken(c *call) error {
 		ReadRepos: input.ReadRepos,
 		Label:     input.Label,
 	})
+}
+
+// commitClaims completes claims and commits their audit record, or returns those of an earlier request with the
+// same Idempotency-Key. The idempotency record holds the claims, so no token is stored.
+func (s *Server) commitClaims(c *call, claims auth.Claims, options tokenOptions) (auth.Claims, error) {
+	idempotency := c.getIdempotency()
+	earlier, found, err := findIdempotencyRecord(s, c, claims.Subject, idempotency, decodeIdempotencyRecord[auth.Claims])
+	if c.isReplay = found; found || err != nil {
+		return earlier, err
+	}
+	if err := s.bindToRepository(c, &claims); err != nil {
+		return claims, err
+	}
+	readRepoIDs, err := s.resolveReadRepos(c, options)
+	if err != nil {
+		return claims, err
+	}
+	options.applyToClaims(&claims, readRepoIDs)
+	target := c.addAuditRecord(c.claims.NewTarget(claims.Subject))
+	if audit := target.Audit; audit != nil {
+		audit.IssuedTokenID = claims.ID
+		if claims.Scope == auth.RepositoryScope {
+			audit.RepoName, audit.RepoID = claims.Subject, claims.Repo
+		}
+		// The new token's id identifies the repetitions of this call.
+		idempotency = cmp.Or(idempotency, &model.Idempotency{Key: claims.ID})
+	}
+	if idempotency == nil {
+		return claims, nil
+	}
+	return putIdempotencyRecord(s, c, target, idempotency, claims)
 }
 
 // issueToken signs claims, unless the key of the caller's token has expired since the request began.
@@ -189,8 +212,15 @@ func (s *Server) revokeToken(c *call) error {
 		return status.Errorf(status.Invalid, "the admin token cannot be revoked; replace it with `gitfleet secret rotate --admin-token-only`")
 	}
 	expiresAt += maxClockSkew.Milliseconds()
+	namespace := model.GetNamespace(c.claims.Subject) // That of the admin token is model.ClusterAuditLog.
 	if keepsDerived {
-		return c.sendEmpty(http.StatusNoContent, s.backend.RevokeToken(c.ctx, id, expiresAt))
+		err = s.backend.RevokeToken(c.ctx, id, expiresAt, c.newAuditRecord(namespace))
+	} else {
+		err = s.backend.RevokeTokenAndDerived(c.ctx, id, expiresAt, id == c.claims.ID, c.newAuditRecord(namespace))
 	}
-	return c.sendEmpty(http.StatusNoContent, s.backend.RevokeTokenAndDerived(c.ctx, id, expiresAt, id == c.claims.ID))
+	if classifyOutcome(err) == model.AuditUnknown && id.Shard() == model.SystemShard {
+		// The shard that stores the record may be the only one that has not revoked the token.
+		s.appendAuditRecord(c, namespace, model.AuditUnknown)
+	}
+	return c.sendEmpty(http.StatusNoContent, err)
 }

@@ -48,13 +48,17 @@ type revocationBackend struct {
 	expiresAt int64
 }
 
-func (b *revocationBackend) RevokeToken(_ context.Context, _ model.TokenID, expiresAt int64) error {
+func (b *revocationBackend) RevokeToken(_ context.Context, _ model.TokenID, expiresAt int64, _ *model.AuditRecord) error {
 	b.expiresAt = expiresAt
 	return nil
 }
 
-func (b *revocationBackend) RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, _ bool) error {
-	return b.RevokeToken(ctx, token, expiresAt)
+func (b *revocationBackend) RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, _ bool, _ *model.AuditRecord) error {
+	return b.RevokeToken(ctx, token, expiresAt, nil)
+}
+
+func (b *revocationBackend) PutIdempotencyRecord(_ context.Context, _ shardapi.Target, _ model.Idempotency, record []byte) ([]byte, error) {
+	return record, nil
 }
 
 func TestRevokeToken_outlastsTheLongestTokenOnAClockThatIsBehind(t *testing.T) {

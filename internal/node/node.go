@@ -35,7 +35,6 @@ import (
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/storage/filestore"
-	"gitfleet/internal/support/auditlog"
 	"gitfleet/internal/worker"
 	"gitfleet/internal/worker/cgroup"
 )
@@ -58,7 +57,6 @@ type node struct {
 
 	identity        plan.Identity
 	versionGate     *versiongate.Gate
-	auditLog        *auditlog.Log
 	directory       *placement.Directory
 	network         *transport.Network
 	clock           *clock.Clock
@@ -88,10 +86,7 @@ func Run(ctx context.Context, config Config) error {
 
 func runComponents(ctx context.Context, config Config) (err error) {
 	n := &node{config: config, failures: make(chan error, 1), fileProbe: health.NewFileProbe()}
-	defer func() {
-		err = errors.Join(err, n.closeComponents())
-		n.auditLog.Flush()
-	}()
+	defer func() { err = errors.Join(err, n.closeComponents()) }()
 	for _, start := range []func() error{
 		n.applyConfig, n.checkBan, func() error { return n.openDataDirectory(ctx) }, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
 		n.openStorage, n.startWorkers, n.openShards, n.startConnectionProbe, n.startReplication,
@@ -155,7 +150,7 @@ func (n *node) openDataDirectory(ctx context.Context) error {
 	if err := n.runMigrations(ctx); err != nil {
 		return err
 	}
-	n.auditLog = auditlog.Open(filepath.Join(n.config.DataDirectory, "audit"), n.config.LogOutput)
+	go logPendingAuditRecords(filepath.Join(n.config.DataDirectory, "audit"), n.config.LogOutput)
 	return nil
 }
 
@@ -234,7 +229,6 @@ func (n *node) openShards() (err error) {
 		Network: n.network, Directory: n.directory, Clock: n.clock, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
 		GetShardEpoch: n.directory.GetShardEpoch,
 		RestoreWindow: n.config.RestoreWindow, UnreachableRetention: n.config.UnreachableRetention, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
-		IsLogBacklogged: n.config.LogOutput.IsBacklogged, AuditLog: n.auditLog,
 	})
 	n.addCloser(snapshot.Serve(snapshot.Config{
 		Network: n.network, Directory: n.directory, Workers: n.workers, WorkerMux: n.workerMux, Chunks: n.cache,
@@ -285,7 +279,6 @@ func (n *node) startGateway() (err error) {
 		Network: n.network, Directory: n.directory, Cluster: n.placement, SlowRequestThreshold: n.config.SlowRequestThreshold, PublicURL: n.config.PublicURL,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
 		TrustedProxies: n.config.TrustedProxies, IdleTimeout: n.config.IdleTimeout, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
-		IsLogBacklogged: n.config.LogOutput.IsBacklogged, AuditLog: n.auditLog,
 	})
 	if err != nil {
 		return err

@@ -1,5 +1,7 @@
 # A crash lost audit records
 
+Superseded by [audit records in the log entry](../design/audit-log.md).
+
 - **Found by** an independent model-run review, by reading. A script then killed a gateway six times under 16 clients: 48 of 8,320 repositories had no record.
 - **Cause:** The gateway logged after the change, which other nodes commit without it. A kill also lost the records that were queued behind a blocked output.
 - **Fix:** Package `auditlog` appends the record to a file before the change, with the outcome `unknown`, and again with its outcome if the output has not taken it. The file is removed after the output has. A start logs the remaining files.

@@ -1,5 +1,7 @@
 # An expiry during a change of leader had no audit record
 
+Superseded by [audit records in the log entry](../design/audit-log.md).
+
 An independent model-run test of the REST API restarted nodes while repositories expired. A few of 9,000 expiries were in no log. The leader logged
 from its own proposal's result, and the next leader committed an open proposal silently.
 

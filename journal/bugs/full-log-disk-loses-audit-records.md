@@ -1,5 +1,7 @@
 # A full log disk lost the audit records of acknowledged changes
 
+Superseded by [audit records in the log entry](../design/audit-log.md).
+
 - **Found by** an independent model-run review of pending audit records. Release 5c1499f has it too.
 - **Symptom:** Standard error was a file on a full file system. 189 of 200 acknowledged creations had no record, also after space was freed and the node restarted.
 - **Cause:** The log queue ignored every write error, so the line counted as taken and its file in `audit/` was removed.

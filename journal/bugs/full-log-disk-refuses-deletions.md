@@ -1,5 +1,7 @@
 # With the log on a full data disk, deletions were refused
 
+Superseded by [audit records in the log entry](../design/audit-log.md).
+
 - **Found by** an independent model-run review of [an earlier fix](full-log-disk-loses-audit-records.md), which caused it.
 - **Symptom:** Each node logged to its full data disk. After 4 MiB of queued lines, 4 of 4 purges got 503, and SIGTERM did not end a node.
 - **Cause:** A full file system counted as a blocked output, which refuses audited changes and delays the exit.

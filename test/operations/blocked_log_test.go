@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"gitfleet/api"
 	"gitfleet/internal/node"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -24,8 +24,9 @@ const auditRecordCount = 200
 
 var auditLabel = strings.Repeat("x", 100)
 
-// fillLogPipe returns a node that has acknowledged auditRecordCount changes, and the unread pipe of its log.
-func fillLogPipe(t *testing.T) (*testcluster.Node, *os.File) {
+// fillLogPipe returns a cluster whose node at faultyIndex has acknowledged auditRecordCount changes,
+// and the unread pipe of its log.
+func fillLogPipe(t *testing.T) (*testcluster.Cluster, *os.File) {
 	path := filepath.Join(t.TempDir(), "log")
 	require.NoError(t, syscall.Mkfifo(path, 0o600))
 	pipe, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
@@ -40,7 +41,7 @@ func fillLogPipe(t *testing.T) (*testcluster.Node, *os.File) {
 	for range auditRecordCount {
 		blocked.Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "log", Access: "read", Label: auditLabel}, nil)
 	}
-	return blocked, pipe
+	return c, pipe
 }
 
 func requireAuditRecords(t require.TestingT, pipe *os.File) {
@@ -56,14 +57,16 @@ func requireAuditRecords(t require.TestingT, pipe *os.File) {
 
 func TestBlockedLogOutput_neitherStopsNodeNorLosesAuditRecords(t *testing.T) {
 	t.Parallel()
-	blocked, pipe := fillLogPipe(t)
+	c, pipe := fillLogPipe(t)
+	blocked := c.Nodes[faultyIndex]
 	blocked.Call(http.MethodGet, "/readyz", nil, nil)
 	requireAuditRecords(t, pipe)
 }
 
 func TestBlockedLogOutput_gracefulStopLosesNoAuditRecords(t *testing.T) {
 	t.Parallel()
-	blocked, pipe := fillLogPipe(t)
+	c, pipe := fillLogPipe(t)
+	blocked := c.Nodes[faultyIndex]
 	blocked.SendSignal(syscall.SIGTERM)
 	testcluster.WaitUntil(t, func() error { // The lock is the last component that a node closes.
 		lock, err := node.LockDirectory(blocked.DataDirectory)
@@ -76,21 +79,35 @@ func TestBlockedLogOutput_gracefulStopLosesNoAuditRecords(t *testing.T) {
 	require.NoError(t, blocked.WaitForExit())
 }
 
-func TestBlockedLogOutput_killLosesNoAuditRecords(t *testing.T) {
-	t.Parallel()
-	blocked, pipe := fillLogPipe(t)
-	blocked.Kill()
-	blocked.Start()
-	blocked.WaitUntilReady()
-	requireAuditRecords(t, pipe)
-}
-
 func TestBlockedLogOutput_lostDiskLosesNoAuditRecords(t *testing.T) {
 	t.Parallel()
-	blocked, pipe := fillLogPipe(t)
-	blocked.Kill()
-	blocked.RemoveData()
-	knownbug.ExpectFailure(t, "a node that never restarts with its disk loses its pending audit records", func(t require.TestingT) {
-		requireAuditRecords(t, pipe)
-	})
+	c, _ := fillLogPipe(t)
+	c.Nodes[faultyIndex].Kill()
+	c.Nodes[faultyIndex].RemoveData()
+	records := c.GetRunningNode().ListAuditRecords("log")
+	require.Len(t, records, auditRecordCount)
+	for _, record := range records {
+		require.Contains(t, record.Body, auditLabel)
+	}
+}
+
+func TestBlockedLogOutput_refusesNoChange(t *testing.T) {
+	t.Parallel()
+	c, _ := fillLogPipe(t)
+	// The log line has the whole path, so these requests exceed the 8 MiB of the node's queue.
+	path := "/v1/tokens?" + strings.Repeat("&", 9000)
+	const requestCount = 1000
+	var requests errgroup.Group
+	requests.SetLimit(16)
+	for range requestCount {
+		requests.Go(func() error {
+			return c.Nodes[faultyIndex].TryCall(http.MethodPost, path, api.TokenRequest{Namespace: "long", Access: "read"}, nil)
+		})
+	}
+	require.NoError(t, requests.Wait())
+	require.Positive(t, c.Nodes[faultyIndex].ReadMetric("gitfleet_log_dropped_lines_total"))
+	records := c.Nodes[faultyIndex].ListAuditRecords("long")
+	require.Len(t, records, requestCount)
+	require.Equal(t, path[:8<<10]+"...", records[0].Path)
+	c.Nodes[faultyIndex].Kill() // A stop would wait for a reader of the pipe.
 }

@@ -36,6 +36,7 @@ func newBroadcastMethod(id uint8) transport.Method[broadcastCall, broadcastRespo
 func HandleBroadcasts(network *transport.Network) {
 	listBroadcast.handleCalls(network)
 	revokeBroadcast.handleCalls(network)
+	auditBroadcast.handleCalls(network)
 	usageBroadcast.handleCalls(network)
 	trafficBroadcast.handleCalls(network)
 }

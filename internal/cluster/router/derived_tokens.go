@@ -15,8 +15,8 @@ const derivedRevocationConcurrency = 64
 
 // RevokeTokenAndDerived implements shardapi.Backend. A repetition visits every derived token again,
 // so it completes a revocation that was interrupted.
-func (r *Router) RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, isCaller bool) error {
-	if err := r.sendRevocation(ctx, &shardapi.RevokeCall{Token: token, ExpiresAt: expiresAt, FailsIfKept: isCaller}); err != nil {
+func (r *Router) RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, isCaller bool, audit *model.AuditRecord) error {
+	if err := r.sendRevocation(ctx, &shardapi.RevokeCall{Token: token, ExpiresAt: expiresAt, FailsIfKept: isCaller, Audit: audit}); err != nil {
 		return err
 	}
 	if err := r.revokeDerivedTokens(context.WithoutCancel(ctx), token, expiresAt); err != nil {

@@ -138,7 +138,7 @@ func (r *Router) GetIdempotencyRecord(ctx context.Context, target shardapi.Targe
 
 // PutIdempotencyRecord implements shardapi.Backend.
 func (r *Router) PutIdempotencyRecord(ctx context.Context, target shardapi.Target, idempotency model.Idempotency, idempotencyRecord []byte) ([]byte, error) {
-	return r.exchangeIdempotencyRecord(ctx, target, &shardapi.IdempotencyRecordCall{Idempotency: idempotency, Put: true, IdempotencyRecord: idempotencyRecord})
+	return r.exchangeIdempotencyRecord(ctx, target, &shardapi.IdempotencyRecordCall{Idempotency: idempotency, Put: true, IdempotencyRecord: idempotencyRecord, Audit: target.Audit})
 }
 
 func (r *Router) exchangeIdempotencyRecord(ctx context.Context, target shardapi.Target, call *shardapi.IdempotencyRecordCall) ([]byte, error) {

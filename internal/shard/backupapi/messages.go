@@ -178,6 +178,8 @@ type FinishCall struct {
 	PinsVersionZero bool `msg:",omitempty"`
 	// CopySources is model.Repository.CopySources with the ids in this cluster. The import pins their versions 0 and, unless IsEmpty is set, their current ones.
 	CopySources []model.CopySource `msg:",omitempty"`
+	// Audit is stored if Repository becomes live. The gateway replaces what a client sends.
+	Audit *model.AuditRecord `msg:",omitempty"`
 }
 
 // ReleaseCall unpins the versions of the imports that a BeginCall with these fields has started.

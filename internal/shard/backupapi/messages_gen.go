@@ -738,8 +738,8 @@ func (z *ExportResponse) Msgsize() (s int) {
 func (z *FinishCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.AllowsBrokenRefs == false {
 		zb0001Len--
@@ -752,6 +752,10 @@ func (z *FinishCall) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.CopySources == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -794,6 +798,19 @@ func (z *FinishCall) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.CopySources[za0001].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "CopySources", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Audit"
+			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
+			if z.Audit == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Audit.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
 					return
 				}
 			}
@@ -874,6 +891,23 @@ func (z *FinishCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Audit":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Audit = nil
+			} else {
+				if z.Audit == nil {
+					z.Audit = new(model.AuditRecord)
+				}
+				bts, err = z.Audit.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -897,6 +931,12 @@ func (z *FinishCall) Msgsize() (s int) {
 	s += 17 + msgp.BoolSize + 16 + msgp.BoolSize + 12 + msgp.ArrayHeaderSize
 	for za0001 := range z.CopySources {
 		s += z.CopySources[za0001].Msgsize()
+	}
+	s += 6
+	if z.Audit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Audit.Msgsize()
 	}
 	return
 }

@@ -100,7 +100,7 @@ func (c *Catalog) Apply(index uint64, command *Command) Outcome {
 		c.attempts.advanceTime(index, command.Time)
 		c.version = command.Version
 		c.beginCollection(command.Version)
-		outcome = c.applyOnce(command)
+		outcome = c.applyWithAudit(command)
 		if outcome.Err == nil {
 			c.recordPushSteps(command)
 		}
@@ -190,6 +190,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		c.markLostLayers(command.MarkLostLayers)
 	case command.AddClonedTips != nil:
 		c.addClonedTips(command.AddClonedTips)
+	case command.SealAudit != 0:
+		c.sealAuditLogs(command.SealAudit, command.Time)
 	case command.Collect:
 		c.continueCollection()
 	case command.Expire:

@@ -36,6 +36,8 @@ type Command struct {
 	PushSteps []model.PushStep `msg:"ps,omitempty"`
 	// PushRecords has the indexes in PushSteps of those that also store a PushRecord.
 	PushRecords []int `msg:"fl,omitempty"`
+	// Audit, from cluster version 5, is stored if the operation makes its change.
+	Audit *model.AuditRecord `msg:"au,omitempty"`
 
 	// Create adds a live repository or a pending fork.
 	Create     *model.Repository `msg:"cr,omitempty"`
@@ -93,6 +95,8 @@ type Command struct {
 	AddClonedTips *ClonedTips `msg:"ct,omitempty"`
 	// PutIdempotencyRecord is recorded under Idempotency and Attempts.
 	PutIdempotencyRecord []byte `msg:"pr,omitempty"`
+	// SealAudit, from cluster version 5, makes the sequence numbers of all later audit records exceed it.
+	SealAudit uint64 `msg:"as,omitempty"`
 	// Collect continues the search for unreadable extents that earlier commands left unfinished.
 	Collect bool `msg:"cl,omitempty"`
 	// Expire removes a batch of repositories, idempotency records and revocations that expired by Time.

@@ -284,8 +284,8 @@ func (z CollectionResult) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(46)
-	var zb0001Mask uint64 /* 46 bits */
+	zb0001Len := uint32(48)
+	var zb0001Mask uint64 /* 48 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -327,149 +327,157 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Create == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Pin == nil {
+	if z.Create == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.FinishFork == nil {
+	if z.Pin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.AbortFork == nil {
+	if z.FinishFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Update == nil {
+	if z.AbortFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Delete == nil {
+	if z.Update == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Unpin == nil {
+	if z.Delete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Restore == nil {
+	if z.Unpin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Import == nil {
+	if z.Restore == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.EndRestoreWindow == nil {
+	if z.Import == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Purge == nil {
+	if z.EndRestoreWindow == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Commit == nil {
+	if z.Purge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.OpenStage == 0 {
+	if z.Commit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.DiscardStage == 0 {
+	if z.OpenStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Resolve == nil {
+	if z.DiscardStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Revoke == nil {
+	if z.Resolve == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Derive == nil {
+	if z.Revoke == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.AppendEvents == nil {
+	if z.Derive == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.TrimOutbox == nil {
+	if z.AppendEvents == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.FeedDeliveries == nil {
+	if z.TrimOutbox == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.CreditCopies == nil {
+	if z.FeedDeliveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Recovery == nil {
+	if z.CreditCopies == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.RestorePins == nil {
+	if z.Recovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.RecordPins == nil {
+	if z.RestorePins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.MarkLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.ClearLost == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.ReviewLineage == nil {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.FreezeLineage == nil {
+	if z.ReviewLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.FinishReview == nil {
+	if z.FreezeLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.FinishCollection == nil {
+	if z.FinishReview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.MarkGarbage == nil {
+	if z.FinishCollection == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.MarkLostLayers == nil {
+	if z.MarkGarbage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.AddClonedTips == nil {
+	if z.MarkLostLayers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Collect == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Expire == false {
+	if z.SealAudit == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
+	}
+	if z.Collect == false {
+		zb0001Len--
+		zb0001Mask |= 0x400000000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x800000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -559,6 +567,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "au"
+			o = append(o, 0xa2, 0x61, 0x75)
+			if z.Audit == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Audit.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "cr"
 			o = append(o, 0xa2, 0x63, 0x72)
 			if z.Create == nil {
@@ -571,7 +592,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "pi"
 			o = append(o, 0xa2, 0x70, 0x69)
 			if z.Pin == nil {
@@ -584,7 +605,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "ff"
 			o = append(o, 0xa2, 0x66, 0x66)
 			if z.FinishFork == nil {
@@ -597,7 +618,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "af"
 			o = append(o, 0xa2, 0x61, 0x66)
 			if z.AbortFork == nil {
@@ -610,7 +631,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "up"
 			o = append(o, 0xa2, 0x75, 0x70)
 			if z.Update == nil {
@@ -633,7 +654,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "de"
 			o = append(o, 0xa2, 0x64, 0x65)
 			if z.Delete == nil {
@@ -646,7 +667,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "un"
 			o = append(o, 0xa2, 0x75, 0x6e)
 			if z.Unpin == nil {
@@ -669,7 +690,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "rt"
 			o = append(o, 0xa2, 0x72, 0x74)
 			if z.Restore == nil {
@@ -699,7 +720,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "im"
 			o = append(o, 0xa2, 0x69, 0x6d)
 			if z.Import == nil {
@@ -712,7 +733,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "rr"
 			o = append(o, 0xa2, 0x72, 0x72)
 			if z.EndRestoreWindow == nil {
@@ -725,7 +746,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			if z.Purge == nil {
@@ -738,7 +759,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "co"
 			o = append(o, 0xa2, 0x63, 0x6f)
 			if z.Commit == nil {
@@ -751,17 +772,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "os"
 			o = append(o, 0xa2, 0x6f, 0x73)
 			o = msgp.AppendUint64(o, z.OpenStage)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "ds"
 			o = append(o, 0xa2, 0x64, 0x73)
 			o = msgp.AppendUint64(o, z.DiscardStage)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "rs"
 			o = append(o, 0xa2, 0x72, 0x73)
 			if z.Resolve == nil {
@@ -774,7 +795,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "rv"
 			o = append(o, 0xa2, 0x72, 0x76)
 			if z.Revoke == nil {
@@ -787,7 +808,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "dt"
 			o = append(o, 0xa2, 0x64, 0x74)
 			if z.Derive == nil {
@@ -813,7 +834,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Derive.ExpiresAt)
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "fa"
 			o = append(o, 0xa2, 0x66, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AppendEvents)))
@@ -829,7 +850,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "fk"
 			o = append(o, 0xa2, 0x66, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.TrimOutbox)))
@@ -837,7 +858,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.TrimOutbox[za0006])
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "fd"
 			o = append(o, 0xa2, 0x66, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FeedDeliveries)))
@@ -859,7 +880,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "qc"
 			o = append(o, 0xa2, 0x71, 0x63)
 			if z.CreditCopies == nil {
@@ -878,7 +899,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.CreditCopies.CopiedBytes)
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.Recovery == nil {
@@ -897,7 +918,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Recovery.Phase))
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
@@ -909,7 +930,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "ra"
 			o = append(o, 0xa2, 0x72, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
@@ -921,7 +942,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "ml"
 			o = append(o, 0xa2, 0x6d, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
@@ -943,7 +964,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "ul"
 			o = append(o, 0xa2, 0x75, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
@@ -965,7 +986,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "hr"
 			o = append(o, 0xa2, 0x68, 0x72)
 			if z.ReviewLineage == nil {
@@ -978,7 +999,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "hz"
 			o = append(o, 0xa2, 0x68, 0x7a)
 			if z.FreezeLineage == nil {
@@ -991,7 +1012,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "hf"
 			o = append(o, 0xa2, 0x68, 0x66)
 			if z.FinishReview == nil {
@@ -1028,7 +1049,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "hc"
 			o = append(o, 0xa2, 0x68, 0x63)
 			if z.FinishCollection == nil {
@@ -1041,7 +1062,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "hm"
 			o = append(o, 0xa2, 0x68, 0x6d)
 			if z.MarkGarbage == nil {
@@ -1054,7 +1075,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "hl"
 			o = append(o, 0xa2, 0x68, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLostLayers)))
@@ -1076,7 +1097,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "ct"
 			o = append(o, 0xa2, 0x63, 0x74)
 			if z.AddClonedTips == nil {
@@ -1113,17 +1134,22 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+			// string "as"
+			o = append(o, 0xa2, 0x61, 0x73)
+			o = msgp.AppendUint64(o, z.SealAudit)
+		}
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1270,6 +1296,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.PushRecords[za0004], bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "PushRecords", za0004)
+					return
+				}
+			}
+		case "au":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Audit = nil
+			} else {
+				if z.Audit == nil {
+					z.Audit = new(model.AuditRecord)
+				}
+				bts, err = z.Audit.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
 					return
 				}
 			}
@@ -2215,6 +2258,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PutIdempotencyRecord")
 				return
 			}
+		case "as":
+			z.SealAudit, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SealAudit")
+				return
+			}
 		case "cl":
 			z.Collect, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2260,6 +2309,12 @@ func (z *Command) Msgsize() (s int) {
 		s += z.PushSteps[za0003].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.PushRecords) * (msgp.IntSize)) + 3
+	if z.Audit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Audit.Msgsize()
+	}
+	s += 3
 	if z.Create == nil {
 		s += msgp.NilSize
 	} else {
@@ -2429,7 +2484,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 2 + z.AddClonedTips.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.AddClonedTips.Hashes)
 	}
-	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3 + msgp.BoolSize + 3 + msgp.BoolSize
+	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3 + msgp.Uint64Size + 3 + msgp.BoolSize + 3 + msgp.BoolSize
 	return
 }
 

@@ -51,20 +51,17 @@ func (c *Catalog) applyExpire(command *Command) Outcome {
 	expired := c.expireRows(command)
 	switch {
 	case command.Version < model.ClusterVersion4:
+	case command.Version >= model.ClusterVersion5:
+		for _, repository := range expired {
+			c.addAuditRecord(NewExpiryRecord(repository, c.applied), command.Time)
+		}
+		c.removeRow(lastExpiryKey)
 	case len(expired) > 0:
 		c.putRow(lastExpiryKey, &lastExpiryRow{Index: c.applied, Expired: expired})
 	default:
 		c.removeRow(lastExpiryKey)
 	}
 	return Outcome{Expired: expired}
-}
-
-// GetLastExpiry returns the outcome of the last Expire of cluster version 4, or the zero value if that deleted no repository.
-func (c *Catalog) GetLastExpiry() Outcome {
-	if row := getRow[lastExpiryRow](&c.overlay, lastExpiryKey); row != nil {
-		return Outcome{Expired: row.Expired, Index: row.Index}
-	}
-	return Outcome{}
 }
 
 // expireRows returns the repositories that were live.
@@ -79,6 +76,10 @@ func (c *Catalog) expireRows(command *Command) (expired []*model.Repository) {
 			c.deleteWithWindow(*repository, command)
 		case importTable:
 			c.expireImport(key[1:])
+		case auditTable:
+			if c.expireAuditRecords(key) {
+				c.removeRow(expiryTable + suffix)
+			}
 		case feedTable:
 			c.removeFeedRow(key)
 		case idempotencyRecordTable:

@@ -53,10 +53,7 @@ func (c *Catalog) GetIdempotencyUsage(token model.TokenID) int64 {
 }
 
 func (c *Catalog) getTokenUsage(table string, token model.TokenID) int64 {
-	if usedBytes := getRow[numberRow](&c.overlay, table+string(token[:])); usedBytes != nil {
-		return int64(*usedBytes)
-	}
-	return 0
+	return int64(c.getNumber(table + string(token[:])))
 }
 
 // GetIdempotencyRecord returns the result recorded under idempotency, which may be empty. It returns

@@ -13,8 +13,12 @@ const (
 	recoveryKey            = "E" // -> Recovery
 	feedPositionsKey       = "F" // -> feedPositions
 	retiredIndexKey        = "V" // -> numberRow (unused); present once retiredTable is maintained
-	lastExpiryKey          = "X" // -> lastExpiryRow; absent if the last Expire deleted no repository
+	lastExpiryKey          = "X" // -> lastExpiryRow; only release 06eae7c reads it
 	attemptLogKey          = "a" // -> attemptLog
+	auditSealKey           = "S" // -> numberRow (see GetAuditSeal)
+	auditTable             = "A" // namespace, "/", sequence number -> model.AuditRecord
+	expiredAuditTable      = "B" // namespace -> numberRow (sequence number of its last expired audit record)
+	keptTokenTable         = "K" // token id -> numberRow (unused); present once the revocation of its kept tokens is audited
 	extentTable            = "b" // repository id, extent id -> extentRow
 	collectionTable        = "c" // kind of task, its arguments -> cursorRow
 	retiredTable           = "d" // repository id, RetiredSeq, ^AddedSeq, extent id -> numberRow (unused)

@@ -149,7 +149,7 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 			return nil, err
 		}
 	}
-	_, err = l.propose(&catalog.Command{Import: &catalog.Import{ID: call.Import, Finishes: true, Publish: call.Repository}})
+	_, err = l.propose(&catalog.Command{Import: &catalog.Import{ID: call.Import, Finishes: true, Publish: call.Repository}, Audit: call.Audit})
 	return nil, err
 }
 

@@ -45,8 +45,7 @@ type testCluster struct {
 	stepHook  stepHook
 	retention time.Duration
 	// shardEpoch is what the nodes have stored of the recoveries of every shard.
-	shardEpoch      atomic.Uint64
-	isLogBacklogged atomic.Bool
+	shardEpoch atomic.Uint64
 }
 
 func newTestCluster(t *testing.T, voters ...[]model.NodeID) *testCluster {
@@ -122,7 +121,7 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 	n.Service = NewService(Config{
 		Clock:              c.openClock(n.network),
 		MaxRepositoryBytes: 1 << 30, Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: disk,
-		RestoreWindow: c.retention, UnreachableRetention: c.retention, IsLogBacklogged: c.isLogBacklogged.Load, stepHook: c.stepHook,
+		RestoreWindow: c.retention, UnreachableRetention: c.retention, stepHook: c.stepHook,
 		GetShardEpoch: func(model.ShardID) uint64 { return c.shardEpoch.Load() },
 	})
 	// The log is in memory, because a stalled disk would move the leadership.

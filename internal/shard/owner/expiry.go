@@ -2,7 +2,7 @@ package owner
 
 import (
 	"cmp"
-	"fmt"
+	"log/slog"
 	"time"
 
 	"gitfleet/internal/shard/catalog"
@@ -30,22 +30,9 @@ func (s *shard) runExpiry() {
 }
 
 // expireRows commits one batch of due expiries and returns the time until the next.
-//
-// An Expire also confirms that the one before it has been audited. So another follows each that deleted
-// a repository, and a new leader audits the last one, whose proposer may have stopped before it could.
-// Both wait while the log could drop their audit records.
 func (l leader) expireRows() (time.Duration, error) {
-	if l.service.config.IsLogBacklogged() {
-		return retryInterval, nil
-	}
-	last, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetLastExpiry)
-	if err != nil {
-		return maintenanceInterval, err
-	}
-	l.auditExpiry(last, "replayed")
-	needsConfirmation := len(last.Expired) > 0
 	next, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetNextExpiry)
-	if err != nil || next == 0 && !needsConfirmation {
+	if err != nil || next == 0 {
 		return maintenanceInterval, err
 	}
 	bounds, err := l.readClock()
@@ -53,37 +40,24 @@ func (l leader) expireRows() (time.Duration, error) {
 		return 0, err
 	}
 	now := bounds.Earliest
-	if now < next && !needsConfirmation {
+	if now < next {
 		return time.Duration(min(next-now, maintenanceInterval.Milliseconds())) * time.Millisecond, nil
 	}
 	count, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) int { return c.CountExpired(now) })
 	if err := cmp.Or(err, l.service.maintenanceRate.WaitN(l.ctx, count)); err != nil {
 		return 0, err
 	}
-	// Other shards may have filled the log queue during WaitN.
-	if l.service.config.IsLogBacklogged() {
-		return retryInterval, nil
-	}
 	command := &catalog.Command{Time: now, Expire: true, RestoreWindow: l.service.getRestoreWindow()}
 	if command.RestoreWindow > 0 {
 		command.RestoreWindow += bounds.Latest - now // Like every deadline, the window counts from the upper bound.
 	}
 	outcome, err := l.propose(command)
-	l.auditExpiry(outcome, "applied")
+	if len(outcome.Expired) > 0 {
+		failpoint.WaitIfHeld(failpoint.ExpiryAudit)
+	}
+	for _, repository := range outcome.Expired {
+		record := catalog.NewExpiryRecord(repository, outcome.Index)
+		slog.Info("audit", "method", record.Method, "path", record.Path, "outcome", record.Outcome.String(), "request_id", record.RequestID)
+	}
 	return 0, err
-}
-
-// auditExpiry logs the repositories that expiry deleted, unless this node has just done so.
-func (l leader) auditExpiry(expiry catalog.Outcome, auditOutcome string) {
-	if len(expiry.Expired) == 0 {
-		return
-	}
-	failpoint.WaitIfHeld(failpoint.ExpiryAudit)
-	requestID := fmt.Sprintf("%s-%d", expiry.Expired[0].State.ID, expiry.Index)
-	if l.shard.auditedExpiry.Swap(requestID) == requestID {
-		return
-	}
-	for _, repository := range expiry.Expired {
-		l.service.config.AuditLog.NewRecord().Write("method", "EXPIRE", "path", "/v1/repos/"+repository.Name, "outcome", auditOutcome, "request_id", requestID)
-	}
 }

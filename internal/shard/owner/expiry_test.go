@@ -1,8 +1,6 @@
 package owner
 
 import (
-	"log/slog"
-	"strings"
 	"testing"
 	"time"
 
@@ -10,60 +8,24 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
 )
 
-func TestExpiry_isAuditedIfItsProposerHasNotLoggedIt(t *testing.T) {
-	readLog := captureLog(t, slog.LevelInfo)
+func TestExpiry_hasOneAuditRecordAfterItsProposerHasLostTheLeadership(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1, 2})
 	first, second := c.startNode(1), c.startNode(2)
 	l := first.takeLeadership(second)
 	expiresAt := time.Now().Add(time.Minute).UnixMilli()
-	unlogged := addRecord(t, l, model.Repository{ExpiresAt: expiresAt})
+	id := addRecord(t, l, model.Repository{ExpiresAt: expiresAt})
 	requireCommand(t, l, catalog.Command{Expire: true, Time: expiresAt})
-	requireAudited := func(l leader, id model.RepoID, outcome string) {
-		record := "method=EXPIRE path=/v1/repos/a/" + id.String() + " outcome=" + outcome
-		waitUntil(t, func() bool { return strings.Contains(readLog(), record) })
-		waitForCatalog(t, l, func(c *catalog.Catalog) bool { return len(c.GetLastExpiry().Expired) == 0 })
-	}
 	l = second.takeLeadership(first)
-	requireAudited(l, unlogged, "replayed")
-
-	confirmed := addRecord(t, l, model.Repository{ExpiresAt: 1})
-	requireAudited(l, confirmed, "applied")
-	l = first.takeLeadership(second)
-	requireAudited(l, addRecord(t, l, model.Repository{ExpiresAt: 1}), "applied")
-	require.Equal(t, 1, strings.Count(readLog(), "/v1/repos/a/"+confirmed.String()), "a confirmed expiry is not logged again")
-}
-
-func TestExpiry_isPostponedWhileLogIsBacklogged(t *testing.T) {
-	readLog := captureLog(t, slog.LevelInfo)
-	c := newTestCluster(t, []model.NodeID{1})
-	c.isLogBacklogged.Store(true)
-	l := c.startNode(1).waitForLeader(1)
-	id := addRecord(t, l, model.Repository{ExpiresAt: 1})
-	_, err := l.expireRows()
+	requireCommand(t, l, catalog.Command{Expire: true, Time: expiresAt})
+	page, err := l.readAudit(t.Context(), &shardapi.ReadAuditCall{Namespace: "a", ShardLimit: 10})
 	require.NoError(t, err)
-	nextExpiry, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetNextExpiry)
-	require.NoError(t, err)
-	require.EqualValues(t, 1, nextExpiry)
-
-	c.isLogBacklogged.Store(false)
-	waitUntil(t, func() bool { return strings.Contains(readLog(), "method=EXPIRE path=/v1/repos/a/"+id.String()) })
-}
-
-func TestReclaimSpace_endsRestoreWindowsWhileLogIsBacklogged(t *testing.T) {
-	c := newTestCluster(t, []model.NodeID{1})
-	c.isLogBacklogged.Store(true)
-	l := c.startNode(1).waitForLeader(1)
-	id := addRecord(t, l, model.Repository{})
-	requireCommand(t, l, catalog.Command{Delete: &id, Time: time.Now().UnixMilli(), RestoreWindow: time.Hour.Milliseconds()})
-	require.NotNil(t, queryCatalog(t, l, func(c *catalog.Catalog) *model.Repository { return c.FindRestorable("a/" + id.String()) }))
-	_, err := l.reclaimSpace(t.Context(), nil)
-	require.NoError(t, err)
-	waitUntil(t, func() bool {
-		return queryCatalog(t, l, func(c *catalog.Catalog) bool { return c.GetRepository(id) == nil })
-	})
+	require.Len(t, page.Entries, 1)
+	require.Equal(t, id, page.Entries[0].Record.RepoID)
+	require.Equal(t, model.ExpiryMethod, page.Entries[0].Record.Method)
 }
 
 func TestReclaimSpace_leavesNoEarlierHolderOfTheNameToRestore(t *testing.T) {

@@ -130,7 +130,7 @@ func prepareRevocation(c *routedCluster, tokenShard, observedShard model.ShardID
 	token := model.NewTokenID(tokenShard)
 	return writeCase{
 		send: func() error {
-			return c.router.RevokeTokenAndDerived(c.t.Context(), token, time.Now().Add(time.Hour).UnixMilli(), false)
+			return c.router.RevokeTokenAndDerived(c.t.Context(), token, time.Now().Add(time.Hour).UnixMilli(), false, nil)
 		},
 		readState: func() any {
 			return status.GetCode(getError(c.router.Get(c.t.Context(), shardapi.Target{Name: c.newTarget(observedShard).Name, TokenID: token})))

@@ -63,7 +63,8 @@ func (l leader) createFork(ctx context.Context, call *shardapi.CreateCall, repos
 			finish.Pin.Adoptions = 0
 		}
 	}
-	return l.proposeAttempt(l.requireToken(&catalog.Command{Time: repository.CreatedAt, FinishFork: finish}, &request.Target), call.Attempt, request.Idempotency)
+	command := &catalog.Command{Time: repository.CreatedAt, FinishFork: finish, Audit: request.Target.Audit}
+	return l.proposeAttempt(l.requireToken(command, &request.Target), call.Attempt, request.Idempotency)
 }
 
 func (l leader) addPin(ctx context.Context, call *pinCall) (*pinResponse, error) {

@@ -55,7 +55,7 @@ func startLeaderInDirectory(t *testing.T, directory string, handleUnpin func(con
 	replicas, err := replica.Open(replica.Config{DataDirectory: directory, Network: network, Directory: cluster, Workers: workers, Extents: extents, Disk: disk})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, replicas.Close()) })
-	s := NewService(Config{Network: network, Directory: cluster, Replicas: replicas, Workers: workers, Disk: disk, IsLogBacklogged: func() bool { return false }})
+	s := NewService(Config{Network: network, Directory: cluster, Replicas: replicas, Workers: workers, Disk: disk})
 	host, err := multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(directory, "log"), Network: network, OpenStateMachine: s.OpenShard, GetReplicas: cluster.GetReplicas,
 	})

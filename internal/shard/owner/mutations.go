@@ -50,7 +50,7 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	if request.Parent != nil {
 		return l.createFork(ctx, call, repository)
 	}
-	return l.proposeAttempt(l.requireToken(&catalog.Command{Time: now.Latest, Create: repository}, &request.Target), call.Attempt, request.Idempotency)
+	return l.proposeAttempt(l.requireToken(&catalog.Command{Time: now.Latest, Create: repository, Audit: request.Target.Audit}, &request.Target), call.Attempt, request.Idempotency)
 }
 
 // limitFork keeps a fork from outliving or outgrowing the repository whose token makes it.
@@ -101,6 +101,7 @@ func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 	if idempotencyRecord != nil {
 		return &shardapi.WriteResponse{Result: idempotencyRecord, Index: call.Attempt.BaseIndex, IsReplay: true}, nil
 	}
+	command.Audit = call.Target.Audit
 	return l.proposeAttempt(l.requireToken(command, &call.Target), call.Attempt, call.Idempotency)
 }
 

@@ -213,6 +213,7 @@ func (l leader) newCommitCommand(state *model.RepoState, batch []*queuedWrite, p
 		}
 		if write.requester != nil && write.requester.Nonce != 0 && prepared.Change.Collection != nil {
 			commit.CollectionResult = &catalog.CollectionResult{Nonce: write.requester.Nonce, ObjectCount: write.removed.RemovedObjectCount, Bytes: write.removed.RemovedBytes}
+			command.Audit = write.requester.Target.Audit
 		}
 		if isApplied && write.call != nil {
 			request := &write.call.Request

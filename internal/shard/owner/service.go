@@ -29,7 +29,6 @@ import (
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/diskspace"
-	"gitfleet/internal/support/auditlog"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker"
@@ -62,9 +61,6 @@ type Config struct {
 	UnreachableRetention time.Duration
 	// MaxRepositoryBytes limits the repositories that have no MaxBytes.
 	MaxRepositoryBytes int64
-	// IsLogBacklogged reports whether an audit record could be dropped.
-	IsLogBacklogged func() bool
-	AuditLog        *auditlog.Log
 
 	// stepHook is nil outside tests.
 	stepHook stepHook
@@ -133,6 +129,8 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.ReadFeed, leader.readFeed)
 	handleOnLeader(s, appendEventsMethod, leader.appendEvents)
 	handleOnLeader(s, listFeedDeliveriesMethod, leader.listFeedDeliveries)
+	handleOnLeader(s, shardapi.ReadAudit, leader.readAudit)
+	handleOnLeader(s, shardapi.AppendAudit, leader.appendAudit)
 	handleOnLeader(s, shardapi.GetUsage, leader.getUsage)
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)
 	handleOnLeader(s, shardapi.IdempotencyRecord, leader.exchangeIdempotencyRecord)

@@ -30,12 +30,10 @@ type shard struct {
 	pins        pinBatcher
 	outbox      atomic.Pointer[outbox]
 	streams     eventStreams
-	// auditedExpiry is the request id of the last Expire that this node has logged.
-	auditedExpiry atomic.Value
-	updatePins    pinBatcher
-	unpinSlots    *semaphore.Weighted
-	compactions   singleflight.Group
-	collections   sync.Map // model.RepoID -> *runningCollection
+	updatePins  pinBatcher
+	unpinSlots  *semaphore.Weighted
+	compactions singleflight.Group
+	collections sync.Map // model.RepoID -> *runningCollection
 	// activeForks and activeStages hold what requests on this node are still working on.
 	// Maintenance aborts any other pending fork or open stage.
 	activeForks  sync.Map // model.RepoID -> nil

@@ -88,7 +88,11 @@ func (l leader) checkTokenHome(ctx context.Context, target *shardapi.Target) err
 
 func (l leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
 	revocation := &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt, KeepsDerived: call.KeepsDerived, FailsIfKept: call.FailsIfKept}
-	_, err := l.propose(&catalog.Command{Revoke: revocation})
+	command := &catalog.Command{Revoke: revocation}
+	if call.AuditShard == l.shard.id {
+		command.Audit = call.Audit
+	}
+	_, err := l.propose(command)
 	return nil, err
 }
 

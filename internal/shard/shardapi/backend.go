@@ -45,16 +45,20 @@ type Backend interface {
 	RequestContent(ctx context.Context, target Target, requestURI string, body []byte) (*http.Response, error)
 
 	// RevokeToken returns once no node accepts token. The record is kept until expiresAt,
-	// in Unix milliseconds.
-	RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64) error
+	// in Unix milliseconds. audit, which may be nil, is stored unless an earlier request has made the same change.
+	RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64, audit *model.AuditRecord) error
 	// RevokeTokenAndDerived is RevokeToken for token and every token that it obtained, directly or not.
 	// isCaller is set if token itself asks. It then fails with status.Unauthenticated after a RevokeToken of token.
-	RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, isCaller bool) error
+	RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, isCaller bool, audit *model.AuditRecord) error
 	// GetIdempotencyRecord returns the record stored under idempotency in the shard of target, or nil.
 	// Like PutIdempotencyRecord it refuses a revoked token, and needs no repository.
 	GetIdempotencyRecord(ctx context.Context, target Target, idempotency model.Idempotency) ([]byte, error)
 	// PutIdempotencyRecord records idempotencyRecord unless one exists, and returns the recorded one.
 	PutIdempotencyRecord(ctx context.Context, target Target, idempotency model.Idempotency, idempotencyRecord []byte) ([]byte, error)
+	// ReadAuditLog returns the first call.Limit records of all shards. No record is ever added before the last of them.
+	ReadAuditLog(ctx context.Context, call ReadAuditCall) (AuditPage, error)
+	// AppendAuditRecord stores record once, in any shard that is available. It tries until ctx ends.
+	AppendAuditRecord(ctx context.Context, record *model.AuditRecord) error
 	// CollectTraffic returns the traffic of those of nodes that answer before ctx ends.
 	CollectTraffic(ctx context.Context, nodes []model.NodeID) (Traffic, error)
 }

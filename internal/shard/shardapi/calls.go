@@ -159,6 +159,9 @@ type RevokeCall struct {
 	// KeepsDerived and FailsIfKept are those of catalog.Revocation.
 	KeepsDerived bool `msg:",omitempty"`
 	FailsIfKept  bool `msg:",omitempty"`
+	// Audit is stored only by AuditShard.
+	Audit      *model.AuditRecord `msg:",omitempty"`
+	AuditShard model.ShardID      `msg:",omitempty"`
 }
 
 // DerivedTokensCall asks for a page of the tokens that Issuer obtained by forks. The last page is empty.
@@ -177,6 +180,8 @@ type IdempotencyRecordCall struct {
 	IdempotencyRecord []byte `msg:"Receipt"`
 	// TokenID and TokenFamily are those of Target.
 	TokenID, TokenFamily model.TokenID
+	// Audit is stored if IdempotencyRecord is.
+	Audit *model.AuditRecord `msg:",omitempty"`
 }
 
 // IdempotencyRecordResponse is an idempotency record, if Found.

@@ -496,6 +496,335 @@ func (z *Advertisement) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AppendAuditCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Shard"
+	o = append(o, 0x83, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	// string "Key"
+	o = append(o, 0xa3, 0x4b, 0x65, 0x79)
+	o = msgp.AppendBytes(o, (z.Key)[:])
+	// string "Record"
+	o = append(o, 0xa6, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64)
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AppendAuditCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shard":
+			bts, err = z.Shard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+		case "Key":
+			bts, err = msgp.ReadExactBytes(bts, (z.Key)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+		case "Record":
+			bts, err = z.Record.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Record")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AppendAuditCall) Msgsize() (s int) {
+	s = 1 + 6 + z.Shard.Msgsize() + 4 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 7 + z.Record.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AuditEntry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "p"
+	o = append(o, 0x82, 0xa1, 0x70)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	// string "r"
+	o = append(o, 0xa1, 0x72)
+	if z.Record == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Record.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AuditEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "p":
+			bts, err = z.Position.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+		case "r":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Record = nil
+			} else {
+				if z.Record == nil {
+					z.Record = new(model.AuditRecord)
+				}
+				bts, err = z.Record.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Record")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AuditEntry) Msgsize() (s int) {
+	s = 1 + 2 + z.Position.Msgsize() + 2
+	if z.Record == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Record.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AuditPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Entries"
+	o = append(o, 0x84, 0xa7, 0x45, 0x6e, 0x74, 0x72, 0x69, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		// map header, size 2
+		// string "p"
+		o = append(o, 0x82, 0xa1, 0x70)
+		o, err = z.Entries[za0001].Position.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001, "Position")
+			return
+		}
+		// string "r"
+		o = append(o, 0xa1, 0x72)
+		if z.Entries[za0001].Record == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Entries[za0001].Record.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001, "Record")
+				return
+			}
+		}
+	}
+	// string "HasMore"
+	o = append(o, 0xa7, 0x48, 0x61, 0x73, 0x4d, 0x6f, 0x72, 0x65)
+	o = msgp.AppendBool(o, z.HasMore)
+	// string "Seal"
+	o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x6c)
+	o = msgp.AppendUint64(o, z.Seal)
+	// string "HasExpired"
+	o = append(o, 0xaa, 0x48, 0x61, 0x73, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.HasExpired)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AuditPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Entries":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries")
+				return
+			}
+			if cap(z.Entries) >= int(zb0002) {
+				z.Entries = (z.Entries)[:zb0002]
+			} else {
+				z.Entries = make([]AuditEntry, zb0002)
+			}
+			for za0001 := range z.Entries {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Entries", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "p":
+						bts, err = z.Entries[za0001].Position.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Entries", za0001, "Position")
+							return
+						}
+					case "r":
+						if msgp.IsNil(bts) {
+							bts, err = msgp.ReadNilBytes(bts)
+							if err != nil {
+								return
+							}
+							z.Entries[za0001].Record = nil
+						} else {
+							if z.Entries[za0001].Record == nil {
+								z.Entries[za0001].Record = new(model.AuditRecord)
+							}
+							bts, err = z.Entries[za0001].Record.UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Entries", za0001, "Record")
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Entries", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "HasMore":
+			z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasMore")
+				return
+			}
+		case "Seal":
+			z.Seal, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seal")
+				return
+			}
+		case "HasExpired":
+			z.HasExpired, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasExpired")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AuditPage) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += 1 + 2 + z.Entries[za0001].Position.Msgsize() + 2
+		if z.Entries[za0001].Record == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Entries[za0001].Record.Msgsize()
+		}
+	}
+	s += 8 + msgp.BoolSize + 5 + msgp.Uint64Size + 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ChangeCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -2494,36 +2823,62 @@ func (z *ForkPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *IdempotencyRecordCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Name"
-	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Idempotency"
-	o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
-	o, err = z.Idempotency.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Idempotency")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Put"
-	o = append(o, 0xa3, 0x50, 0x75, 0x74)
-	o = msgp.AppendBool(o, z.Put)
-	// string "Receipt"
-	o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
-	o = msgp.AppendBytes(o, z.IdempotencyRecord)
-	// string "TokenID"
-	o = append(o, 0xa7, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x49, 0x44)
-	o, err = z.TokenID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TokenID")
-		return
-	}
-	// string "TokenFamily"
-	o = append(o, 0xab, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
-	o, err = z.TokenFamily.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TokenFamily")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Idempotency"
+		o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
+		o, err = z.Idempotency.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Idempotency")
+			return
+		}
+		// string "Put"
+		o = append(o, 0xa3, 0x50, 0x75, 0x74)
+		o = msgp.AppendBool(o, z.Put)
+		// string "Receipt"
+		o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
+		o = msgp.AppendBytes(o, z.IdempotencyRecord)
+		// string "TokenID"
+		o = append(o, 0xa7, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x49, 0x44)
+		o, err = z.TokenID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TokenID")
+			return
+		}
+		// string "TokenFamily"
+		o = append(o, 0xab, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
+		o, err = z.TokenFamily.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TokenFamily")
+			return
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Audit"
+			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
+			if z.Audit == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Audit.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -2582,6 +2937,23 @@ func (z *IdempotencyRecordCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TokenFamily")
 				return
 			}
+		case "Audit":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Audit = nil
+			} else {
+				if z.Audit == nil {
+					z.Audit = new(model.AuditRecord)
+				}
+				bts, err = z.Audit.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2596,7 +2968,12 @@ func (z *IdempotencyRecordCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *IdempotencyRecordCall) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 12 + z.Idempotency.Msgsize() + 4 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.IdempotencyRecord) + 8 + z.TokenID.Msgsize() + 12 + z.TokenFamily.Msgsize()
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 12 + z.Idempotency.Msgsize() + 4 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.IdempotencyRecord) + 8 + z.TokenID.Msgsize() + 12 + z.TokenFamily.Msgsize() + 6
+	if z.Audit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Audit.Msgsize()
+	}
 	return
 }
 
@@ -4092,6 +4469,124 @@ func (z *PushRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ReadAuditCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "Shard"
+	o = append(o, 0x87, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	// string "Namespace"
+	o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
+	o = msgp.AppendString(o, z.Namespace)
+	// string "Token"
+	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o, err = z.Token.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Token")
+		return
+	}
+	// string "After"
+	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	// string "Limit"
+	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendInt(o, z.Limit)
+	// string "ShardLimit"
+	o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendInt(o, z.ShardLimit)
+	// string "MinSeal"
+	o = append(o, 0xa7, 0x4d, 0x69, 0x6e, 0x53, 0x65, 0x61, 0x6c)
+	o = msgp.AppendUint64(o, z.MinSeal)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadAuditCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shard":
+			bts, err = z.Shard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+		case "Namespace":
+			z.Namespace, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Namespace")
+				return
+			}
+		case "Token":
+			bts, err = z.Token.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+		case "After":
+			bts, err = z.After.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		case "Limit":
+			z.Limit, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limit")
+				return
+			}
+		case "ShardLimit":
+			z.ShardLimit, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShardLimit")
+				return
+			}
+		case "MinSeal":
+			z.MinSeal, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinSeal")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReadAuditCall) Msgsize() (s int) {
+	s = 1 + 6 + z.Shard.Msgsize() + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 6 + z.After.Msgsize() + 6 + msgp.IntSize + 11 + msgp.IntSize + 8 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z RepoRate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -4371,8 +4866,8 @@ func (z *ResolveCall) Msgsize() (s int) {
 func (z *RevokeCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.KeepsDerived == false {
 		zb0001Len--
@@ -4381,6 +4876,10 @@ func (z *RevokeCall) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.FailsIfKept == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4413,6 +4912,26 @@ func (z *RevokeCall) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "FailsIfKept"
 			o = append(o, 0xab, 0x46, 0x61, 0x69, 0x6c, 0x73, 0x49, 0x66, 0x4b, 0x65, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.FailsIfKept)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Audit"
+			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
+			if z.Audit == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Audit.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
+		}
+		// string "AuditShard"
+		o = append(o, 0xaa, 0x41, 0x75, 0x64, 0x69, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64)
+		o, err = z.AuditShard.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AuditShard")
+			return
 		}
 	}
 	return
@@ -4466,6 +4985,29 @@ func (z *RevokeCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FailsIfKept")
 				return
 			}
+		case "Audit":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Audit = nil
+			} else {
+				if z.Audit == nil {
+					z.Audit = new(model.AuditRecord)
+				}
+				bts, err = z.Audit.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
+		case "AuditShard":
+			bts, err = z.AuditShard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AuditShard")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4480,7 +5022,13 @@ func (z *RevokeCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RevokeCall) Msgsize() (s int) {
-	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Token.Msgsize() + 10 + msgp.Int64Size + 13 + msgp.BoolSize + 12 + msgp.BoolSize
+	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Token.Msgsize() + 10 + msgp.Int64Size + 13 + msgp.BoolSize + 12 + msgp.BoolSize + 6
+	if z.Audit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Audit.Msgsize()
+	}
+	s += 11 + z.AuditShard.Msgsize()
 	return
 }
 
@@ -4488,8 +5036,8 @@ func (z *RevokeCall) Msgsize() (s int) {
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.TokenFamily.IsZero() {
 		zb0001Len--
@@ -4510,6 +5058,10 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.IsAuxiliary == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4576,6 +5128,19 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "x"
 			o = append(o, 0xa1, 0x78)
 			o = msgp.AppendBool(o, z.IsAuxiliary)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "a"
+			o = append(o, 0xa1, 0x61)
+			if z.Audit == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Audit.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -4664,6 +5229,23 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsAuxiliary")
 				return
 			}
+		case "a":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Audit = nil
+			} else {
+				if z.Audit == nil {
+					z.Audit = new(model.AuditRecord)
+				}
+				bts, err = z.Audit.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4684,7 +5266,12 @@ func (z *Target) Msgsize() (s int) {
 	} else {
 		s += z.TokenHome.Msgsize()
 	}
-	s += 2 + msgp.BoolSize
+	s += 2 + msgp.BoolSize + 2
+	if z.Audit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Audit.Msgsize()
+	}
 	return
 }
 

@@ -171,18 +171,3 @@ func (w *Writer) GetDroppedCount() uint64 {
 	defer w.mutex.Unlock()
 	return w.droppedCount
 }
-
-// IsEmpty reports whether the output has taken every line.
-func (w *Writer) IsEmpty() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return len(w.queue) == 0
-}
-
-// IsBacklogged reports whether half of the queue is in use. The other half is for the lines of running requests.
-// It is false on a full file system, because the callers would refuse the deletions that free space.
-func (w *Writer) IsBacklogged() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.queuedBytes >= maxQueuedBytes/2 && !w.isDiskFull
-}

@@ -34,7 +34,6 @@ func TestWriter_queuesBoundedPrefixWhileOutputIsBlocked(t *testing.T) {
 			_, _ = writer.Write(lines[index*lineBytes:])
 		}
 		require.Equal(t, writeTimeout, time.Since(start))
-		require.True(t, writer.IsBacklogged())
 
 		go func() {
 			synctest.Wait()
@@ -43,7 +42,6 @@ func TestWriter_queuesBoundedPrefixWhileOutputIsBlocked(t *testing.T) {
 		received, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(lines[:maxQueuedBytes], received))
-		require.False(t, writer.IsBacklogged())
 	})
 }
 
@@ -69,7 +67,8 @@ func TestWriter_keepsLinesUntilAFullFileSystemHasSpace(t *testing.T) {
 		_, _ = writer.Write([]byte("first\n"))
 		_, _ = writer.Write([]byte("second\n"))
 		time.Sleep(time.Minute)
-		require.False(t, writer.IsEmpty())
+		written, _ := writer.getFlushChannels()
+		require.NotNil(t, written, "the lines are still queued")
 
 		output.capacity.Store(100)
 		writer.Flush()

@@ -37,7 +37,8 @@ func (w *Workload) Audit(ctx context.Context) error {
 			return nil
 		})
 	}
-	return errors.Join(group.Wait(), w.newSession(ctx).auditNames(), w.newSession(ctx).auditNamespaceFeed(), w.newSession(ctx).auditLandings())
+	return errors.Join(group.Wait(), w.newSession(ctx).auditNames(), w.newSession(ctx).auditNamespaceFeed(), w.newSession(ctx).auditLandings(),
+		w.newSession(ctx).checkAuditLog())
 }
 
 // DeleteAll deletes every repository of the workload. The history does not record this.

@@ -1,0 +1,75 @@
+package router
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+)
+
+// auditShardModel is a shard whose clock can be far behind those of the others.
+type auditShardModel struct {
+	seal      uint64
+	positions []model.AuditPosition
+}
+
+func (s *auditShardModel) readPage(call *shardapi.ReadAuditCall) shardapi.AuditPage {
+	s.seal = max(s.seal, call.MinSeal)
+	page := shardapi.AuditPage{Seal: s.seal}
+	for _, position := range s.positions {
+		if position.Compare(call.After) > 0 {
+			page.Entries = append(page.Entries, shardapi.AuditEntry{Position: position})
+		}
+	}
+	page.Truncate(call.ShardLimit)
+	return page
+}
+
+func TestReadSealedAuditPage_returnsEachRecordOnceWhileShardsAddRecords(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		shards := make([]auditShardModel, 2+random.IntN(8))
+		var stored, returned []model.AuditPosition
+		addRecords := func(count int) {
+			for range count {
+				index := min(random.IntN(2*len(shards)), len(shards)-1) // The last shard has most records.
+				shards[index].seal += 1 + random.Uint64N(5)
+				position := model.AuditPosition{Sequence: shards[index].seal, Shard: model.ShardID(index + 1)}
+				shards[index].positions, stored = append(shards[index].positions, position), append(stored, position)
+			}
+		}
+		addRecords(random.IntN(200))
+		call := shardapi.ReadAuditCall{Limit: 1 + random.IntN(80)}
+		for round := 0; round < 20 || len(returned) < len(stored); round++ {
+			storedCount := len(stored)
+			page, err := readSealedAuditPage(call, len(shards), func(call *shardapi.ReadAuditCall) (shardapi.AuditPage, error) {
+				var parts []shardapi.AuditPage
+				for index := range shards {
+					if round < 20 {
+						addRecords(random.IntN(2))
+					}
+					if parts = append(parts, shards[index].readPage(call)); random.IntN(2) == 0 {
+						parts = []shardapi.AuditPage{mergeAuditPages(call, parts)} // An inner node of the tree.
+					}
+				}
+				return mergeAuditPages(call, parts), nil
+			})
+			require.NoError(t, err)
+			require.LessOrEqual(t, len(page.Entries), call.Limit)
+			require.True(t, round < 20 || len(page.Entries) > 0, "seed %d: a record precedes a returned cursor", seed)
+			for _, entry := range page.Entries {
+				returned, call.After = append(returned, entry.Position), entry.Position
+			}
+			if !page.HasMore {
+				require.Subset(t, returned, stored[:storedCount], "seed %d: the last page lacks an earlier record", seed)
+			}
+		}
+		slices.SortFunc(stored, model.AuditPosition.Compare)
+		require.Equal(t, stored, returned, "seed %d", seed)
+	}
+}

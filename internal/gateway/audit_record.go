@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"strings"
+	"time"
+
+	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/wait"
+)
+
+const (
+	// maxAuditTextBytes bounds the path and the body in a stored audit record.
+	maxAuditTextBytes = 8 << 10
+	// auditWaitTimeout is how long a request waits for a record that has a log entry of its own.
+	auditWaitTimeout = 2 * time.Second
+)
+
+// describeChange returns the call's path, body and caller. Its texts contain no token.
+func (c *call) describeChange() *model.AuditRecord {
+	record := &model.AuditRecord{
+		Method: c.method, Path: auth.RedactTokens(c.request.URL.RequestURI()), RequestID: c.id,
+		ClientAddress: findClientAddress(c.request, c.config.TrustedProxies).String(), TokenID: c.claims.ID, TokenLabel: c.claims.Label,
+	}
+	if c.input != nil {
+		body, _ := json.Marshal(c.input) // input was decoded from JSON.
+		record.Body = auth.RedactTokens(string(body))
+	}
+	return record
+}
+
+// newAuditRecord returns the record that the log entry of the call's change stores, or nil before cluster version 5.
+// The catalog replaces namespace if the change is that of a repository.
+func (c *call) newAuditRecord(namespace string) *model.AuditRecord {
+	if c.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
+		return nil
+	}
+	record := c.describeChange()
+	record.Namespace, record.Path, record.Body = namespace, truncateAuditText(record.Path), truncateAuditText(record.Body)
+	return record
+}
+
+func truncateAuditText(text string) string {
+	if len(text) <= maxAuditTextBytes {
+		return text
+	}
+	return strings.ToValidUTF8(text[:maxAuditTextBytes], "") + "..."
+}
+
+// addAuditRecord returns target for the call that changes it.
+func (c *call) addAuditRecord(target shardapi.Target) shardapi.Target {
+	target.Audit = c.newAuditRecord(model.GetNamespace(target.Name))
+	return target
+}
+
+// auditOperation runs an operation that takes several log entries or none. It stores a record before it, which
+// outlasts a crash of this node, and one with the outcome after it. Neither may prevent the operation,
+// which can be the one that makes the shards available.
+func (s *Server) auditOperation(c *call, operation func() error) error {
+	s.appendAuditRecord(c, model.ClusterAuditLog, model.AuditStarted)
+	err := operation()
+	s.appendAuditRecord(c, model.ClusterAuditLog, classifyOutcome(err))
+	return err
+}
+
+// appendAuditRecord stores a record of the call in any shard. After auditWaitTimeout it continues in the background.
+func (s *Server) appendAuditRecord(c *call, namespace string, outcome model.AuditOutcome) {
+	record := c.newAuditRecord(namespace)
+	if record == nil {
+		return
+	}
+	record.Outcome = outcome
+	finished := wait.NewSignal()
+	go func() {
+		defer finished.Notify()
+		if err := s.backend.AppendAuditRecord(s.running, record); err != nil {
+			slog.Warn("an audit record may not be stored", "request_id", record.RequestID, "outcome", outcome.String(), "error", err)
+		}
+	}()
+	finished.WaitWithTimeout(context.Background(), auditWaitTimeout)
+}

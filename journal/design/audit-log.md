@@ -1,0 +1,50 @@
+# Audit records are stored by the entry that makes the change
+
+**Problem.** A record was a log line of the gateway, with an unsynced file to cover crashes. A gateway that never returned with its disk
+lost records of acknowledged changes; `TestBlockedLogOutput_lostDiskLosesNoAuditRecords` was an expected failure. Seven earlier bugs had
+each added a mechanism: pending files, replayed expiry records, and a 503 and postponed expiry while the log was blocked.
+
+**Invariant.** A change of a repository or a token and its record are one Raft entry, so neither exists alone. A record is removed only by
+age. A reader that continues at a cursor gets every later record once.
+
+| What else touches the data | Effect |
+|---|---|
+| Checkpoint, snapshot, repair, replica move | Records are ordinary catalog rows |
+| Deletion, purge, collection | None: a record refers to no other row |
+| Failover, repeated attempt, idempotency key | A command that is refused or repeated stores nothing |
+| Forced recovery, `recreate-shard` | They drop records with their changes. Sequence numbers follow the time, so cursors stay valid |
+| Backup, salvage | They copy no record. A restore adds one for each repository |
+| Upgrade | Keys `au` and `as` need cluster version 5. An `Expire` of version 4 still maintains row `X` for 06eae7c |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Sync the pending files | It slows each fork, and still loses them with the disk |
+| Send records through the outbox to the namespace's feed shard | The first plan, rejected on paper. The main job makes 1,112 records a second in one namespace. At 250 bytes that is 24 GB a day in one shard, so it needs a size limit: the feed's 256 MiB last 16 minutes. Any size limit lets a repository token erase evidence by forking in a loop, and a budget for each token fails because each fork brings a new token. The outbox also has one event for each entry, while an `Expire` spans namespaces |
+| Keep records in the shard of the change, with a cursor of one position for each shard | No forwarding, but the cursor grows with the shard count, to kilobytes |
+| **Keep them there, and order them by a sealed sequence number** | Chosen. No further entry, call or deduplication. The volume spreads over all shards like the idempotency records of keyed forks, so age alone can limit it |
+
+## The seal
+
+Each shard has one counter, the seal. A record's sequence number is the larger of the seal plus one and its entry's time in microseconds, and becomes the seal.
+Positions are ordered by sequence number and shard. A reader merges the first records of all shards. A shard whose seal is below the page's
+last sequence number could still store a record before it, so the reader asks again, and such shards first commit a higher seal. Time only
+makes the order natural and most seals unnecessary; the proof does not use it. An empty page needs no seal, so polling an idle log writes nothing.
+
+Each shard first returns twice its mean share of a page. If that truncates the page, the reader asks for four times as many. Otherwise a page
+of 1,000 records would read up to 1,000 from every shard.
+
+The price is that a read needs every shard, and that a follower of a busy namespace costs up to one entry for each shard and poll.
+
+## Operations without one entry
+
+- Minting had no entry. It now commits an idempotency record, under the new token's id if the request has no key. So it needs a shard's leader.
+- A namespace token is revoked in every shard, and the one that its id hashes to stores the record. Revoking there first would be atomic, but
+  one unavailable shard would then keep a leaked token valid in all others.
+- Cluster operations change the placement map, in several entries or without a quorum, and every node caches that map. Their records go to
+  any data shard that answers, one before and one after the operation, because readers merge all shards anyway.
+
+## Measurements
+
+Not measured yet.
