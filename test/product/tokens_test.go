@@ -46,6 +46,7 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"GET", "/v1/namespaces/" + namespace, nil, listers, 200},
 		{"GET", "/v1/namespaces/" + namespace + "/events?cursor=0", nil, listers, 200},
 		{"GET", "/v1/namespaces/" + namespace + "/audit", nil, managers, 200},
+		{"POST", "/v1/namespaces/" + namespace + "/object-search", api.ObjectSearchRequest{IDs: []string{fmt.Sprintf("%040d", 1)}}, listers, 200},
 		{"GET", path, nil, readers, 200},
 		{"PATCH", path, api.UpdateRequest{TTLSeconds: new(int64(3600))}, managers, 200},
 		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "/fork"}, writers, 201},
