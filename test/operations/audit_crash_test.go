@@ -151,7 +151,7 @@ func sendTwice(t *testing.T, urls []string, token, key string, change auditedCha
 		case err == nil && response.StatusCode < http.StatusMultipleChoices:
 			successCount++
 		case time.Now().After(deadline):
-			return fmt.Errorf("%s: the last response is %v, and its error %v", key, response, err)
+			return errors.Join(err, fmt.Errorf("%s: the last response is %s", key, fmt.Sprint(response)))
 		}
 	}
 	return nil
@@ -171,7 +171,7 @@ func TestAuditLog_recordsAForcedRecoveryThatBeganWithoutAQuorum(t *testing.T) {
 		if !slices.ContainsFunc(page.Records, func(record api.AuditRecord) bool {
 			return record.Path == testcluster.GetRecoveryPath(lost...) && record.Outcome == "applied"
 		}) {
-			return fmt.Errorf("the records are %+v, and the error is %v", page.Records, err)
+			return errors.Join(err, fmt.Errorf("the records are %+v", page.Records))
 		}
 		return nil
 	})
