@@ -10,6 +10,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Admission control](design/admission-control.md)
 - [Checkpoints that append pages](design/appended-pages.md)
 - [Resolving an unanswered write](design/attempts.md)
+- [Audit records are stored by the entry that makes the change](design/audit-log.md)
 - [Backup](design/backup.md)
 - [A forced recovery names the lost nodes and bans their disks](design/banned-disks.md)
 - [Disk writes of an evaluation batch](design/batch-writes.md)
