@@ -6,4 +6,15 @@
   The first check of a connection only records the count, so a silent client is closed after 60 to 67.5 s. A write that does not block makes no further system call.
 - **Rejected:** a lower `TCP_NOTSENT_LOWAT` only moves the threshold, and costs fast clients more wake-ups. One check at the end of the
   timeout would keep a silent client for 120 s.
-- **Limit:** the server cannot see reads that do not reopen the client's receive window.
+- **Limit:** the server cannot see reads that do not reopen the client's receive window. Such a client looks exactly like one that has stopped.
+
+One run on loopback, reading a 20 MB response slowly for 135 s:
+
+| Response, rate | 06eae7c | Now |
+|---|---|---|
+| Pack, 4 kB/s | Disconnected | Complete |
+| Pack, 4 kB/s after 5 MB at full speed | Disconnected | Complete |
+| `raw`, 4 kB/s | Complete | Complete |
+| `raw`, 4 kB/s after 5 MB at full speed | Disconnected | Disconnected |
+| `raw`, 2 kB/s | Disconnected | Complete |
+| Pack, 2 kB/s; either, 1 kB/s | Disconnected | Disconnected |
