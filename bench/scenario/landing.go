@@ -80,7 +80,8 @@ func (r *Run) checkLandings(target repository, results *sync.Map) error {
 		return err
 	}
 	counts := map[string]int{}
-	for _, arguments := range [][]string{{"log", "--no-merges", "--format=%s"}, {"ls-tree", "-r", "HEAD"}} {
+	// In date order, git takes quadratic time for the merged commits, which all have one time.
+	for _, arguments := range [][]string{{"commit-graph", "write", "--reachable"}, {"log", "--topo-order", "--no-merges", "--format=%s"}, {"ls-tree", "-r", "HEAD"}} {
 		output, err := stockgit.Run(directory, nil, arguments...)
 		if err != nil {
 			return err

@@ -72,3 +72,29 @@ Clean merges are not associative if a change was made twice and reverted once. G
 each is tried as the last, and differing results are refused. With four or more bases that is not every order. Bases that conflict are still refused.
 
 `go test ./internal/git/merge -run CrissCross -merge.histories 60000` runs 300 histories of 300 steps. No merge was refused, and every tree was that of git.
+
+## Measurements
+
+`bench landing` with 64 writers. The three nodes and the generator shared four cores of a busy machine (load average 30 to 50 on 32 cores).
+Three alternating runs of 8 s:
+
+| Version | Landings a second | Server CPU for each, µs |
+|---|---|---|
+| 06eae7c | 1,740, 1,832, 2,220 | 886, 804, 798 |
+| `merge` | 1,640, 1,853, 2,090 | 1,004, 911, 909 |
+| `rebase` | 2,270, 2,219, 2,366 | 701, 776, 781 |
+
+A merge costs 13 to 14% more than the old replay. It stores two commits and two versions of each changed directory instead of one.
+
+With `--rate 1200`, one run each, the average grows alike in both versions. The benchmark's directories grow too, and I did not separate the causes.
+
+| Version | CPU over 9,400 landings, µs | Over 102,000 |
+|---|---|---|
+| 06eae7c | 1,229 | 1,359 |
+| `merge` | 1,337 | 1,472 |
+
+One closed-loop run landed 142,667 commits in 100 s, at 1,370 to 1,770 a second in the first seven seconds and 1,310 to 1,970 in the last eight.
+Checking its clone then took minutes. `git log` is quadratic if thousands of merged commits have one old commit time: 6.3 s for 40,000, against 0.3 s with
+a commit graph and `--topo-order`, which the benchmark now uses.
+
+The histories of one repository share 14 MiB, about 600,000 commits. Several branches that each need 100,000 landings of history can exceed that, and are then read again.
