@@ -1,5 +1,7 @@
 # Upgrades and the cluster version
 
+Its support for several releases is superseded by [the upgrade policy](upgrade-policy.md).
+
 ## Problem
 
 Release 0b2bdf3 had version numbers in every format, but no moment at which a node could start to write

@@ -246,6 +246,7 @@ func TestUpgrade_rollingUnderLoadFailsNoRequest(t *testing.T) {
 	d.waitForVersion(model.SupportedClusterVersion)
 	load.waitForRounds()
 	stopLoad()
+	d.waitForVerifiedFiles()
 	d.verify(cluster.Nodes...)
 	modifyAndCollect(d)
 }
