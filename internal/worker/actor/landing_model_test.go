@@ -96,7 +96,7 @@ func (m *landingModel) pushChange(headers []byte, files map[string]bool, isRever
 	var builder gittest.PackBuilder
 	tree := addTreeOfFiles(&builder, names...)
 	id := builder.AddObject(object.TypeCommit, fmt.Appendf(nil, "tree %s\n%s\n\n%s", tree, headers, message))
-	m.repository.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: "refs/tags/" + id.String(), New: id}))
+	m.repository.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: "refs/tags/commit-" + id.String(), New: id}))
 	m.getCommit(id)
 	return id
 }
