@@ -66,6 +66,7 @@ That one `User-Agent` test selects a spelling, and no safety rule depends on it.
 - One row for each token and branch seemed enough for landings. It gave an unknown outcome to concurrent landings of one token beside rewinds,
   which 06eae7c accepts. So each landing has a row. At a token's limit of rows, one row for all its landings replaces them, and the refusal at that limit is gone.
 - The model test found that 06eae7c hashes a creation and its deletion alike, because a zero id has no bytes. A rejected creation then blocked the deletion.
+- `repo import` sends its own requests, and failed on the redirect. It now takes only the stamp from it, and keeps its configured URL.
 - The copy of a landing whose pack failed was unknown only once: the record of that failure made the next copy look rejected.
 
 ## Beside 06eae7c
@@ -74,6 +75,18 @@ Its owners ignore stamps, and decide by their own records of advertisements. At 
 connection, offers the marker, and sends a tag that matches no advertisement. Those owners then refuse every repetition. They also refuse every
 push to a rewound repository whose events have begun to expire, until that owner is upgraded. Echoing the real tag would avoid this, but keeps the guessing.
 An upgraded owner redirects only a push that may fail anyway, because an old gateway answers a stamped URL with 400.
+
+## Gain
+
+`bench session` with client TLS and uniform traffic, three nodes on two cores, in alternating runs of 15 s before and after the change.
+The machine ran other work, so the runs differ by more than the gain. No answer was wrong.
+
+| Server CPU for each operation, µs | Run 1 | Run 2 | Run 3 | Run 4 |
+| --- | --: | --: | --: | --: |
+| Two connections for each push | 1,290 | 1,241 | 1,027 | 971 |
+| One connection | 1,326 | 1,092 | 1,021 | 910 |
+
+The mean is 4% lower. The rows of landings and the redirect were not measured.
 
 ## Tests
 

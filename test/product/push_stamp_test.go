@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/test/testcluster"
@@ -51,4 +52,23 @@ func TestPush_isRedirectedWithinThePrefixOfItsProxy(t *testing.T) {
 	for _, refspec := range []string{"main:lock", ":lock", "main:lock"} {
 		workTree.RunGit("-c", "http.extraHeader=Authorization: Bearer "+created.Token, "push", proxy.URL+"/git/team/app.git", refspec)
 	}
+}
+
+// Release 06eae7c received the same requests from this history as from a deliberate repetition.
+func TestPush_copyIsNotAppliedAfterAnotherUndonePushAndADryRunOfItsToken(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	address, lossy := lossyPaths["retrying-haproxy"](t, getAddress(node))
+	direct, workTree := node.GetRemote(node.CreateRepository("team/app").Name), testcluster.NewWorkTree(t)
+	remote := strings.Replace(direct, getAddress(node), address, 1)
+	workTree.CommitFile("a", nil)
+	workTree.RunGit("push", remote, "main:earlier")
+	workTree.RunGit("push", remote, ":earlier")
+	requireUnknownOutcome(t, workTree, lossy, remote, "main:lock", func() {
+		for _, arguments := range [][]string{{":lock"}, {"main:other"}, {":other"}, {"--dry-run", "main:third"}} {
+			_, err := workTree.TryGit(append([]string{"push", remote}, arguments...)...)
+			assert.NoError(t, err)
+		}
+	})
+	require.Empty(t, workTree.RunGit("ls-remote", direct))
+	workTree.RunGit("push", remote, "main:lock")
 }

@@ -58,6 +58,8 @@ func (s *session) loseReport(local gitRepository) error {
 		isWithheld.Store(true)
 		if value, isKnown := r.readValue(otherURL); isKnown && value == newID && restoresValue {
 			r.swapValue(otherURL, newID, oldID)
+			// The copy must not pass for the push of this command, which sends none.
+			_, _ = local.runGit(nil, "push", "--dry-run", s.registers.getGitURL(otherURL), "+"+first.id.String()+":"+r.name)
 		}
 	})
 	swap := r.beginOperation(history.SwapRegister, nodeURL, oldID, newID)
