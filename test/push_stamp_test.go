@@ -52,9 +52,7 @@ func TestClients_repeatAnUndonePushButNeverApplyItsCopy(t *testing.T) {
 			pushed := client.CommitFile("pushed", nil)
 			getTip := func() string { return strings.Fields(source.RunGit("ls-remote", direct, "main"))[0] }
 
-			// isomorphic-git follows the redirect, but posts to the first URL.
-			followsRedirect := name != "isomorphic-git"
-			for index := range 2 {
+			for range 2 {
 				wasApplied := make(chan bool, 1)
 				lossy.LoseNextReport(func() {
 					wasApplied <- getTip() == pushed
@@ -64,11 +62,8 @@ func TestClients_repeatAnUndonePushButNeverApplyItsCopy(t *testing.T) {
 				output, err := client.tryPush(t, remote)
 				require.Error(t, err, output)
 				require.Len(t, wasApplied, 1, output)
-				require.Equal(t, index == 0 || followsRedirect, <-wasApplied, output)
+				require.True(t, <-wasApplied, output)
 				require.Equal(t, base, getTip(), output)
-			}
-			if !followsRedirect {
-				pushed = client.CommitFile("next", nil)
 			}
 			output, err := client.tryPush(t, remote)
 			require.NoError(t, err, output)

@@ -45,10 +45,29 @@ Each pushed through a TCP proxy that lost the response, after another token had 
 | --- | --- | --- |
 | git 2.39.5 and 2.56.0, go-git, libgit2, dulwich | No | Applied |
 | JGit 4.11.9 | No | Applied, but only if `Location` is a whole URL |
-| isomorphic-git 1.47.2 | No | Unknown outcome: it posts to the first URL. New updates succeed |
+| isomorphic-git 1.47.2, and git with a credential helper | No | Applied on a direct connection. They post to the first URL |
 
 `Location` is only a path for every other client. Behind a TLS proxy that sends no header, a whole URL would name `http://`.
 That one `User-Agent` test selects a spelling, and no safety rule depends on it.
+
+## Clients that ignore the redirect
+
+The first version assumed that git always posts to the redirected URL. It adopts a redirect only from its first request. With the token in
+the URL, libcurl answers the 401 within that request. With a credential helper, git repeats the request, follows the redirect, and forgets it.
+Git 2.39.5 and 2.56.0 both do so. Such a client could repeat nothing, and behind a proxy it could not push at all to a repository whose events had expired.
+
+Redirecting the request without credentials would be exact. But it needs a call to the owner for the 401 of every push, and tells anybody
+that the repository exists. So one echoed capability remains: only a stamped advertisement offers `agent`. A POST that has it and no stamp comes from such a client.
+
+| Its POST | Rule |
+| --- | --- |
+| Follows its advertisement on a direct connection | It has the stamp of that advertisement |
+| Is forwarded, or starts a connection | It is refused if any retained event is its update, or if the name is reused. A pending redirect of its token, which the owner keeps in memory, stands in for expired events and lifts a recorded rejection |
+
+A push that was not redirected lacks the capability, and a stamped one ignores it, so the rule stays exact for both. For these clients alone, a copy can
+pass if another command of its token is pending and either its event has expired, or a proxy without a forwarding header resends it on that command's connection.
+06eae7c refuses some of those copies by its tag. Refusing them all would stop these clients from pushing to old repositories.
+Letting a pending redirect admit a forwarded repetition was rejected: it would apply a copy beside any dry run.
 
 ## Options
 
@@ -58,7 +77,7 @@ That one `User-Agent` test selects a spelling, and no safety rule depends on it.
 | Refuse every late repetition once, and redirect the next command | Safe, but an hourly lock would fail each time. Kept only as the fallback for a missed redirect |
 | Redirect every push after a repository's first rewind | Exact without an index, but an amended commit would end `http.followRedirects=false` for every token |
 | A catalog row for each push | No limit of history, but a row in the main job, and cluster version 4 would need the events anyway |
-| Trust the advertisement that precedes a POST on its connection | A proxy that pools connections could lend it to a copy. It only bounds the history that must be retained |
+| Trust the advertisement that precedes a POST on its connection | A proxy that pools connections could lend it to a copy. It only bounds the history that must be retained, except for the clients above |
 | Keep a hash of each expired event in the repository's database | It would end the redirect of every push in old repositories. It changes the database's format, and is the next step if that redirect matters |
 
 ## Wrong guesses
@@ -90,6 +109,6 @@ The mean is 4% lower. The rows of landings and the redirect were not measured.
 
 ## Tests
 
-`pushdedup.TestRule_randomTransmissionsAreAppliedAtMostOnce` delivers the transmissions of 1,500 histories in any order, with failovers, expired events,
+`pushdedup.TestRule_randomTransmissionsAreAppliedAtMostOnce` delivers the transmissions of 2,400 histories in any order, with failovers, expired events,
 quotas, reused names and clients that ignore the redirect. `TestClients_repeatAnUndonePushButNeverApplyItsCopy` runs the clients, and
 `TestScenarios_copyOfAnUndonePushIsNeverApplied` resends through each node at each step of an upgrade.

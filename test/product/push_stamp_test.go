@@ -72,3 +72,34 @@ func TestPush_copyIsNotAppliedAfterAnotherUndonePushAndADryRunOfItsToken(t *test
 	require.Empty(t, workTree.RunGit("ls-remote", direct))
 	workTree.RunGit("push", remote, "main:lock")
 }
+
+// Git that has asked a credential helper follows the redirect, but posts to the first URL.
+func TestPush_withACredentialHelperIsRepeatedButItsCopyIsNotApplied(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	created, workTree, lossy := node.CreateRepository("team/app"), testcluster.NewWorkTree(t), startLossyProxy(t, getAddress(node))
+	direct, remote := node.GetRemote(created.Name), "http://"+lossy.Address+"/team/app.git"
+	workTree.RunGit("config", "credential.helper", "!echo username=git; echo password="+created.Token+"; :")
+	workTree.CommitFile("a", nil)
+	for range 3 {
+		requireUnknownOutcome(t, workTree, lossy, remote, "main:lock", func() {
+			for _, arguments := range [][]string{{direct, ":refs/heads/lock"}, {"--dry-run", remote, "main:other"}} {
+				_, err := workTree.TryGit(append([]string{"push"}, arguments...)...)
+				assert.NoError(t, err)
+			}
+		})
+		require.Empty(t, workTree.RunGit("ls-remote", direct))
+		workTree.RunGit("push", remote, "main:lock")
+		workTree.RunGit("push", remote, ":lock")
+	}
+
+	// A new update succeeds behind a proxy too, and so does one that was rejected.
+	workTree.RunGit("config", "http.extraHeader", "X-Forwarded-For: 192.0.2.1")
+	node.Call(http.MethodPatch, "/v1/repos/team/app", map[string]int{"max_bytes": 1}, nil)
+	workTree.CommitFile("b", nil)
+	for range 2 {
+		_, err := workTree.TryGit("push", remote, "main")
+		require.ErrorContains(t, err, "remote rejected")
+	}
+	node.Call(http.MethodPatch, "/v1/repos/team/app", map[string]int{"max_bytes": 1 << 20}, nil)
+	workTree.RunGit("push", remote, "main")
+}

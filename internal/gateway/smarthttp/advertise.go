@@ -46,7 +46,7 @@ func (e *exchange) advertisePush(ctx context.Context) error {
 	}
 	e.request.Connection.setAdvertisement(e.request, cmp.Or(e.request.Stamp, advertisement.Stamp))
 	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: isBesideOldRelease}
-	options := protocol.ReceivePackOptions{NamesAgent: isBesideOldRelease, NumbersHaves: strings.HasPrefix(e.request.UserAgent, "git/dulwich/")}
+	options := protocol.ReceivePackOptions{NamesAgent: isBesideOldRelease || client.IsStamped, NumbersHaves: strings.HasPrefix(e.request.UserAgent, "git/dulwich/")}
 	options.OffersSHA256 = advertisement.AdoptsFormat && acceptsFormatList(e.request.UserAgent)
 	if advertisement.Refs.Omitted {
 		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {

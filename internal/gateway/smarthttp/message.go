@@ -40,9 +40,9 @@ type Request struct {
 	// Rejection is set by Service.Serve to the reason of a failure that it has reported with status 200.
 	Rejection string
 
-	// mayBeResent and connectionStamp are set by ClassifyPush.
-	mayBeResent     bool
-	connectionStamp model.PushStamp
+	// These are set by ClassifyPush.
+	mayBeResent, isConnectionStamped bool
+	connectionStamp                  model.PushStamp
 }
 
 // Field is a header field. Its value is sent without validation.

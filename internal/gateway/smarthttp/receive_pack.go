@@ -92,6 +92,8 @@ func (e *exchange) newPushRequest(commands *protocol.PushRequest) *shardapi.Push
 	}
 	if e.isBesideRelease06eae7c() {
 		request.Tag = model.UnmatchedTag
+	} else { // Git names its agent only if the advertisement does.
+		request.IgnoresRedirect = commands.NamesAgent && request.Stamp.IsZero() && (e.request.mayBeResent || e.request.isConnectionStamped)
 	}
 	return request
 }

@@ -26,24 +26,26 @@ var errPossibleCopy = status.Errorf(status.OutcomeUnknown, protocol.PossibleCopy
 type Connection struct {
 	name, authorization string
 	stamp               model.PushStamp
+	// isStamped is set if the URL of the advertisement had stamp.
+	isStamped bool
 }
 
 func (c *Connection) setAdvertisement(request *Request, stamp model.PushStamp) {
 	if c != nil {
-		*c = Connection{request.Name, request.Authorization, stamp}
+		*c = Connection{request.Name, request.Authorization, stamp, !request.Stamp.IsZero()}
 	}
 }
 
 // takeStamp returns the stamp of the advertisement that push follows on c, or none.
-func (c *Connection) takeStamp(push *Request) (stamp model.PushStamp) {
+func (c *Connection) takeStamp(push *Request) (stamp model.PushStamp, isStamped bool) {
 	if c == nil || c.name != push.Name || c.authorization != push.Authorization {
-		return stamp
+		return stamp, false
 	}
-	stamp = c.stamp
+	stamp, isStamped = c.stamp, c.isStamped
 	if push.ContentLength != int64(len(pktline.FlushPacket)) { // A probe precedes a chunked push.
 		*c = Connection{}
 	}
-	return stamp
+	return stamp, isStamped
 }
 
 // cutStamp removes a stamp from the end of repositoryPath. A malformed one remains, and makes the name invalid.
@@ -82,7 +84,7 @@ func (r *Request) ClassifyPush() {
 		return
 	}
 	if !r.IsForwarded {
-		r.connectionStamp = r.Connection.takeStamp(r)
+		r.connectionStamp, r.isConnectionStamped = r.Connection.takeStamp(r)
 	}
 	r.mayBeResent = r.IsForwarded || r.AcceptsPushResult && r.connectionStamp.IsZero()
 }

@@ -12,7 +12,7 @@ import (
 
 func TestRequest_ClassifyPush_hidesOnlyTheFailureOfAPossibleCopy(t *testing.T) {
 	newConnection := func(name, authorization string) *Connection {
-		return &Connection{name, authorization, model.PushStamp{Repo: model.NewRepoID(1)}}
+		return &Connection{name: name, authorization: authorization, stamp: model.PushStamp{Repo: model.NewRepoID(1)}}
 	}
 	for name, test := range map[string]struct {
 		push            Request
@@ -42,7 +42,7 @@ func TestRequest_ClassifyPush_hidesOnlyTheFailureOfAPossibleCopy(t *testing.T) {
 }
 
 func TestRequest_ClassifyPush_givesAnAdvertisementToOnePushAndItsProbe(t *testing.T) {
-	connection := &Connection{"a/b", "token", model.PushStamp{Repo: model.NewRepoID(1)}}
+	connection := &Connection{name: "a/b", authorization: "token", stamp: model.PushStamp{Repo: model.NewRepoID(1)}}
 	for index, contentLength := range []int64{4, -1, 100} {
 		push := Request{Operation: Push, Name: "a/b", Authorization: "token", AcceptsPushResult: true, Connection: connection, ContentLength: contentLength}
 		push.ClassifyPush()

@@ -54,7 +54,7 @@ type PushRequest struct {
 	// FromShallow is set if the client sent shallow lines.
 	FromShallow bool
 	// The capabilities that the client requested.
-	Atomic, ReportStatus, ReportsOptions, SideBand, Quiet bool
+	Atomic, ReportStatus, ReportsOptions, SideBand, Quiet, NamesAgent bool
 
 	// AdmittedObjects holds the ids of every AdmitObjectsOption. OptionError is set if one is malformed.
 	AdmittedObjects []object.ID
@@ -145,6 +145,8 @@ func (r *PushRequest) parseCapabilities(capabilities []byte) {
 			r.Quiet = true
 		case "push-options":
 			r.hasOptions = true
+		default:
+			r.NamesAgent = r.NamesAgent || bytes.HasPrefix(capability, []byte("agent="))
 		}
 	}
 }

@@ -82,6 +82,9 @@ func (l leader) addPushSteps(command *catalog.Command, write *queuedWrite, resul
 		command.PushSteps = append(command.PushSteps, step)
 	}
 	l.addRecords(command, step, state.ListRecords(push, result))
+	if push.IgnoresRedirect {
+		l.getPendingStamps(state).RecordResult(push, result)
+	}
 }
 
 // addRecords keeps the FirstSeq of a record that exists. If the catalog is closed, the command fails too.

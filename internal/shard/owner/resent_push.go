@@ -33,13 +33,31 @@ type termRepository struct {
 type historyCache = otter.Cache[termRepository, *pushdedup.History]
 
 func newHistoryCache() *historyCache {
-	maxBytes := quota.ResendCache.GetBytes()
+	maxBytes := quota.ResendCache.GetBytes() * 3 / 4
 	return otter.Must(&otter.Options[termRepository, *pushdedup.History]{
 		MaximumWeight: uint64(maxBytes),
 		Weigher: func(_ termRepository, history *pushdedup.History) uint32 {
 			return uint32(min(history.EstimateBytes(), maxBytes/2)) // A heavier entry would be evicted at once.
 		},
 	})
+}
+
+type termToken struct {
+	termRepository
+	token model.TokenID
+}
+
+// pendingStampCache has an entry for each token that was recently redirected.
+type pendingStampCache = otter.Cache[termToken, *pushdedup.PendingStamps]
+
+func newPendingStampCache() *pendingStampCache {
+	const entryBytes = 1 << 10
+	return otter.Must(&otter.Options[termToken, *pushdedup.PendingStamps]{MaximumSize: int(quota.ResendCache.GetBytes() / 4 / entryBytes)})
+}
+
+func (l leader) getPendingStamps(state *pushdedup.State) *pushdedup.PendingStamps {
+	pending, _ := l.service.pendingStamps.SetIfAbsent(termToken{termRepository{l.term, state.Repo}, state.Token}, new(pushdedup.PendingStamps))
+	return pending
 }
 
 // checkedPush is the push of a Git client, and the state on which it was checked.
@@ -57,7 +75,7 @@ func isGitPush(request *shardapi.PushRequest) bool {
 func describePush(request *shardapi.PushRequest) pushdedup.Push {
 	return pushdedup.Push{
 		Updates: request.Updates, Atomic: request.Atomic, Stamp: request.Stamp, ConnectionStamp: request.ConnectionStamp,
-		MayBeResent: request.MayBeResent || request.HasMarker, IsBare: request.IsBare,
+		MayBeResent: request.MayBeResent || request.HasMarker, IsBare: request.IsBare, IgnoresRedirect: request.IgnoresRedirect,
 	}
 }
 
@@ -129,6 +147,9 @@ func (l leader) stampAdvertisement(ctx context.Context, id model.RepoID, call *s
 		return nil
 	}
 	advertisement.NeedsStamp, err = state.NeedsStamp(call.Client.IsForwarded)
+	if advertisement.NeedsStamp {
+		l.getPendingStamps(&state).AddStamp(advertisement.Stamp)
+	}
 	if state.HasRewind {
 		l.updateHistory(id, nil)
 	}
@@ -169,6 +190,11 @@ func (l leader) isPossibleCopy(repository *model.Repository, write *queuedWrite)
 		return false, nil
 	}
 	checked := &checkedPush{push: describePush(request), state: l.newDedupState(l.ctx, repository, request.Target.TokenID)}
+	if write.checked != nil { // A batch that exceeds the quota is decided again.
+		checked.push.PendingStamp = write.checked.push.PendingStamp
+	} else if request.IgnoresRedirect || !request.Stamp.IsZero() {
+		checked.push.PendingStamp = l.getPendingStamps(&checked.state).TakeStamp(&checked.push)
+	}
 	err := l.replica.ViewCatalog(func(c *catalog.Catalog) error {
 		checked.state.IsNameReused = l.isNameReused(c, repository, &request.Target)
 		checked.state.Records = listPushRecords(c, &checked.state, &checked.push)

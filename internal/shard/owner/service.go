@@ -79,6 +79,7 @@ type Service struct {
 	// keyedCollections joins the concurrent copies of a collection request.
 	keyedCollections   singleflight.Group
 	histories          *historyCache
+	pendingStamps      *pendingStampCache
 	requests           requestCounter
 	lineageChecks      *lineageChecks
 	keptLineages       *keptLineageCache
@@ -97,6 +98,7 @@ func NewService(config Config) *Service {
 		refs:               newRefCache(),
 		recentPushes:       newRecentPushCache(),
 		histories:          newHistoryCache(),
+		pendingStamps:      newPendingStampCache(),
 		lineageChecks:      newLineageChecks(),
 		keptLineages:       newKeptLineageCache(),
 		refusedFlattenings: newRefusedFlatteningCache(),

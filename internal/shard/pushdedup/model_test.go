@@ -1,6 +1,7 @@
 package pushdedup
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -47,6 +48,8 @@ type modelRepository struct {
 	records         map[model.TokenID]map[uint64]Record
 	history         *History
 	readCount       int
+	// pending is nil unless the clients have a credential helper.
+	pending map[model.TokenID]*PendingStamps
 	// pushers has the tokens that pushed to this repository, and earlierPushers those that pushed to an earlier one of its name.
 	pushers, earlierPushers map[model.TokenID]bool
 }
@@ -77,13 +80,24 @@ func (r *modelRepository) beginCommand(t *testing.T, token model.TokenID, isForw
 	needsStamp, err := r.getState(token).NeedsStamp(isForwarded)
 	require.NoError(t, err)
 	push, stamp := Push{Updates: updates, MayBeResent: isForwarded}, model.PushStamp{Repo: r.id, Seq: uint64(len(r.events)), Nonce: rand.Uint64()}
-	if needsStamp {
+	if needsStamp && r.pending != nil {
+		push.IgnoresRedirect = true
+		r.getPending(token).AddStamp(stamp)
+	} else if needsStamp {
 		push.Stamp = stamp
 	}
 	if !isForwarded {
 		push.ConnectionStamp = stamp
 	}
 	return push
+}
+
+func (r *modelRepository) getPending(token model.TokenID) *PendingStamps {
+	if r.pending == nil {
+		return new(PendingStamps)
+	}
+	r.pending[token] = cmp.Or(r.pending[token], new(PendingStamps))
+	return r.pending[token]
 }
 
 func resend(push Push) Push {
@@ -141,6 +155,7 @@ func (r *modelRepository) putRecords(token model.TokenID, records ...Record) {
 
 func (r *modelRepository) decidePush(t *testing.T, token model.TokenID, push Push) (_ outcome, hasChanges bool) {
 	state := r.getState(token)
+	push.PendingStamp = r.getPending(token).TakeStamp(&push)
 	verdict, err := state.CheckPush(&push)
 	require.NoError(t, err)
 	changes, result := r.evaluatePush(&push)
@@ -153,6 +168,7 @@ func (r *modelRepository) decidePush(t *testing.T, token model.TokenID, push Pus
 	}
 	r.pushers[token] = r.pushers[token] || !isRejected || push.MayBeResent
 	r.putRecords(token, state.ListRecords(&push, &result)...)
+	r.getPending(token).RecordResult(&push, &result)
 	if len(changes) > 0 {
 		r.commitChanges(token, changes...)
 	}
@@ -192,12 +208,17 @@ func generateUpdates(random *rand.Rand, refs map[string]object.ID) (updates []mo
 func TestRule_randomTransmissionsAreAppliedAtMostOnce(t *testing.T) {
 	t.Parallel()
 	counts := map[string]int{}
-	for seed := range uint64(1500) {
+	for seed := range uint64(2400) {
 		random, r := rand.New(rand.NewPCG(seed, 0)), newModelRepository()
 		tokens, ignoresRedirects := []model.TokenID{{1}, {2}, {3}}[:1+seed%3], seed%7 == 0
+		// A credential helper needs the events, and a later command can admit a push that was rejected.
+		hasHelper := seed%6 == 1 || seed%6 == 3
 		var commands []*modelCommand
 		for step := range 120 {
 			description := fmt.Sprintf("seed %d, step %d", seed, step)
+			if hasHelper && r.pending == nil {
+				r.pending = map[model.TokenID]*PendingStamps{}
+			}
 			var newest *modelCommand
 			if len(commands) > 0 {
 				newest = commands[len(commands)-1]
@@ -209,7 +230,7 @@ func TestRule_randomTransmissionsAreAppliedAtMostOnce(t *testing.T) {
 				if push.Atomic = true; ignoresRedirects {
 					push.Stamp = model.PushStamp{}
 				}
-				commands = append(commands, &modelCommand{token: token, push: push, isUndisturbed: !ignoresRedirects})
+				commands = append(commands, &modelCommand{token: token, push: push, isUndisturbed: !ignoresRedirects && (!push.IgnoresRedirect || !push.MayBeResent)})
 			case action < 92:
 				command := newest
 				if action >= 65 {
@@ -223,7 +244,7 @@ func TestRule_randomTransmissionsAreAppliedAtMostOnce(t *testing.T) {
 				result, hasChanges := r.decidePush(t, command.token, push)
 				counts[fmt.Sprint(result, command.isAccepted, push.Stamp.IsZero())]++
 				require.False(t, hasChanges && command.isAccepted, "%s: applied twice", description)
-				require.False(t, hasChanges && command.wasRejected, "%s: applied after its rejection", description)
+				require.False(t, hasChanges && command.wasRejected && !push.IgnoresRedirect, "%s: applied after its rejection", description)
 				require.False(t, result == rejected && push.MayBeResent && command.isAccepted, "%s: false rejection", description)
 				require.False(t, result == unknown && isUndisturbed && !r.isOverQuota, "%s: a new command was refused", description)
 				command.isAccepted = command.isAccepted || result == accepted

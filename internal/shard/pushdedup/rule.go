@@ -35,12 +35,25 @@ type Push struct {
 	// Stamp is that of the push's URL.
 	Stamp model.PushStamp
 	// ConnectionStamp is that of the advertisement which preceded the push on its connection. A proxy that pools
-	// connections could give a duplicate a later one, so it never shortens the search of the retained events.
+	// connections could give a duplicate a later one, so it shortens the search of the retained events only with IgnoresRedirect.
 	ConnectionStamp model.PushStamp
+	// IgnoresRedirect is set if the push has no Stamp, but echoes a capability that only a stamped advertisement offers.
+	// Git does that if a credential helper has supplied its token.
+	IgnoresRedirect bool
+	// PendingStamp is the result of PendingStamps.TakeStamp. It may be that of another command, so it never shortens that search.
+	PendingStamp model.PushStamp
 	// MayBeResent is set unless this is known to be the first transmission.
 	MayBeResent bool
 	// IsBare is set for a request of a program that is no Git client, and follows no advertisement.
 	IsBare bool
+}
+
+// getStamp returns the stamp after which another transmission of p can have been applied.
+func (p *Push) getStamp() model.PushStamp {
+	if p.IgnoresRedirect {
+		return p.ConnectionStamp
+	}
+	return p.Stamp
 }
 
 // State is the committed state of one repository, as it concerns Token.
@@ -103,13 +116,13 @@ func (s *State) CheckPush(push *Push) (Verdict, error) {
 			return MayBeDuplicate, nil
 		}
 	}
-	if s.IsNameReused && push.Stamp.IsZero() && !push.IsBare {
+	if s.IsNameReused && push.getStamp().IsZero() && !push.IsBare {
 		return MayBeDuplicate, nil
 	}
 	isDuplicate := false
-	if (s.HasRewind || !push.Stamp.IsZero()) && push.Stamp.Seq < s.Seq {
-		afterSeq := push.Stamp.Seq
-		if push.Stamp.IsZero() {
+	if (s.HasRewind || !push.getStamp().IsZero()) && push.getStamp().Seq < s.Seq {
+		afterSeq := push.getStamp().Seq
+		if push.getStamp().IsZero() {
 			afterSeq = min(s.getAdvertisedSeq(push), s.Seq-min(s.Seq, maxHistoryEffects))
 		}
 		err := s.viewHistory(push, afterSeq, func(index *updateIndex) {
@@ -122,6 +135,8 @@ func (s *State) CheckPush(push *Push) (Verdict, error) {
 	switch {
 	case isDuplicate:
 		return MayBeDuplicate, nil
+	case !push.PendingStamp.IsZero(): // It follows every rejection that such a client was told of.
+		return MayApply, nil
 	case s.Records[push.computeRejectionKey()].IsRejected:
 		return MayOnlyReject, nil
 	case push.MayBeResent && s.Records[push.computeLandingKey(push.Stamp)].IsRejected: // Release 06eae7c has no rejection keys.
@@ -132,7 +147,7 @@ func (s *State) CheckPush(push *Push) (Verdict, error) {
 
 // getAdvertisedSeq returns the sequence number of the advertisement of push, or the current one if that is unknown.
 func (s *State) getAdvertisedSeq(push *Push) uint64 {
-	if stamp := cmp.Or(push.Stamp, push.ConnectionStamp); !stamp.IsZero() {
+	if stamp := cmp.Or(push.Stamp, push.ConnectionStamp, push.PendingStamp); !stamp.IsZero() {
 		return stamp.Seq
 	}
 	return s.Seq
@@ -141,7 +156,7 @@ func (s *State) getAdvertisedSeq(push *Push) uint64 {
 // getRequiredSeq returns a sequence number at which no other transmission of push had been applied.
 func (s *State) getRequiredSeq(push *Push) uint64 {
 	if push.MayBeResent {
-		return push.Stamp.Seq
+		return cmp.Or(push.Stamp, push.PendingStamp).Seq
 	}
 	return s.getAdvertisedSeq(push)
 }
@@ -150,7 +165,7 @@ func (s *State) getRequiredSeq(push *Push) uint64 {
 // Of an atomic push it must have made all.
 func (s *State) hasOriginal(index *updateIndex, push *Push, suspects []model.RefUpdate) bool {
 	isApplied := func(update model.RefUpdate) bool {
-		return isSwap(update) && index.applied[hashUpdate(s.Token, update)] > push.Stamp.Seq
+		return isSwap(update) && index.applied[hashUpdate(s.Token, update)] > push.getStamp().Seq
 	}
 	isMissing := func(update model.RefUpdate) bool { return isSwap(update) && !isApplied(update) }
 	return slices.ContainsFunc(suspects, isApplied) && (!push.Atomic || !slices.ContainsFunc(push.Updates, isMissing))
@@ -160,10 +175,10 @@ func (s *State) hasOriginal(index *updateIndex, push *Push, suspects []model.Ref
 // Without a rewind, the branch has the landed commits, and a duplicate changes nothing.
 func (s *State) hasUndoneLanding(index *updateIndex, push *Push) bool {
 	// Release 06eae7c ignores stamps, and has recorded some landings only as events.
-	mayLackRecord := push.Stamp.IsZero() && push.ConnectionStamp.IsZero() && !push.IsBare
+	mayLackRecord := push.getStamp().IsZero() && push.ConnectionStamp.IsZero() && !push.IsBare
 	for _, branchKey := range push.listBranchKeys() {
 		for _, key := range []uint64{push.computeLandingKey(push.Stamp), push.ComputeUpdatesKey(), overflowKey} {
-			if record, found := s.Records[key]; found && index.refs[branchKey].rewindSeq > max(record.FirstSeq, push.Stamp.Seq) {
+			if record, found := s.Records[key]; found && index.refs[branchKey].rewindSeq > max(record.FirstSeq, push.getStamp().Seq) {
 				return true
 			}
 		}
@@ -186,7 +201,7 @@ func (s *State) MayHaveApplied(push *Push, result *model.PushResult) (mayHaveApp
 			return true, nil
 		}
 	}
-	if !slices.ContainsFunc(rejected, isSwap) || push.Stamp.Seq >= s.Seq {
+	if !slices.ContainsFunc(rejected, isSwap) || push.getStamp().Seq >= s.Seq {
 		return false, nil
 	}
 	err = s.viewHistory(push, s.getAdvertisedSeq(push), func(index *updateIndex) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 )
 
 var (
@@ -109,4 +110,64 @@ func TestHistory_staysBoundedAndReadsEachEventOnce(t *testing.T) {
 func TestPush_ListKeys_neverChanges(t *testing.T) {
 	push := Push{Updates: []model.RefUpdate{{Name: "refs/land/main", New: commitIDs[1]}}, Stamp: model.PushStamp{Repo: model.RepoID{1}, Seq: 2, Nonce: 3}}
 	require.Equal(t, []uint64{0xd37e3f9f177d, 2, 0x23d4a68b203e44d4, 0x7fe35078e706eeb0, ^uint64(0x7fe35078e706eeb0)}, push.ListKeys())
+}
+
+func TestState_CheckPush_servesAClientWithACredentialHelper(t *testing.T) {
+	t.Parallel()
+	r := newModelRepository()
+	r.pending = map[model.TokenID]*PendingStamps{}
+	var originals []Push
+	for range 3 {
+		originals = append(originals, r.beginCommand(t, pusher, false, takeLock))
+		r.requireOutcome(t, accepted, originals[len(originals)-1])
+		r.commitChanges(other, releaseLock)
+		for _, original := range originals {
+			r.beginCommand(t, pusher, true) // This dry run leaves a pending stamp.
+			r.requireOutcome(t, unknown, original)
+			r.requireOutcome(t, unknown, resend(original))
+		}
+	}
+
+	update := model.RefUpdate{Name: "refs/heads/a", New: commitIDs[1]}
+	delayed := r.beginCommand(t, pusher, false, update)
+	r.beginCommand(t, pusher, true)
+	r.isOverQuota = true
+	r.requireOutcome(t, rejected, resend(delayed))
+	r.isOverQuota = false
+	r.requireOutcome(t, unknown, delayed)
+
+	r.addEffects(2 * maxHistoryEffects)
+	r.requireOutcome(t, unknown, resend(originals[1]))
+	push := r.beginCommand(t, pusher, true, update)
+	r.requireOutcome(t, unknown, resend(originals[0]))
+	r.requireOutcome(t, accepted, push)
+}
+
+// Its POST has no stamp, so behind a proxy it equals the copy of the first push.
+func TestState_CheckPush_appliesAForwardedRepetitionWithACredentialHelper(t *testing.T) {
+	t.Parallel()
+	r := newModelRepository()
+	r.pending = map[model.TokenID]*PendingStamps{}
+	r.requireOutcome(t, accepted, r.beginCommand(t, pusher, true, takeLock))
+	r.commitChanges(other, releaseLock)
+	actual, _ := r.decidePush(t, pusher, r.beginCommand(t, pusher, true, takeLock))
+	knownbug.ExpectFailure(t, "behind a proxy, git with a credential helper cannot repeat an update", func(t require.TestingT) {
+		require.Equal(t, accepted, actual)
+	})
+}
+
+func TestState_CheckPush_refusesAnExpiredCopyBesideADryRunWithACredentialHelper(t *testing.T) {
+	t.Parallel()
+	r := newModelRepository()
+	r.pending = map[model.TokenID]*PendingStamps{}
+	r.putRecords(pusher, NewRedirectRecord())
+	original := r.beginCommand(t, pusher, true, takeLock)
+	r.requireOutcome(t, accepted, original)
+	r.commitChanges(other, releaseLock)
+	r.addEffects(3 * maxHistoryEffects)
+	r.beginCommand(t, pusher, true)
+	actual, _ := r.decidePush(t, pusher, original)
+	knownbug.ExpectFailure(t, "with a credential helper, a copy that is older than the events can be applied", func(t require.TestingT) {
+		require.Equal(t, unknown, actual)
+	})
 }

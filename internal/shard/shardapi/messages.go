@@ -110,11 +110,12 @@ type PushRequest struct {
 	// FollowsAdvertisement is set for the push of a Git client. The owner then answers a possible copy of an
 	// earlier push with protocol.PossibleCopyReason.
 	FollowsAdvertisement bool `msg:",omitempty"`
-	// Stamp, ConnectionStamp, MayBeResent and IsBare are those of pushdedup.Push.
+	// Stamp, ConnectionStamp, MayBeResent, IsBare and IgnoresRedirect are those of pushdedup.Push.
 	Stamp           model.PushStamp `msg:"S,omitzero"`
 	ConnectionStamp model.PushStamp `msg:"C,omitzero"`
 	MayBeResent     bool            `msg:"X,omitempty"`
 	IsBare          bool            `msg:"B,omitempty"`
+	IgnoresRedirect bool            `msg:"I,omitempty"`
 	// HasMarker comes only from gateways of release 06eae7c. It counts as MayBeResent.
 	HasMarker bool `msg:"M,omitempty"`
 	// Tag is read only by owners of that release.

@@ -4052,8 +4052,8 @@ func (z PushClient) Msgsize() (s int) {
 func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -4083,13 +4083,17 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.HasMarker == false {
+	if z.IgnoresRedirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
+	if z.HasMarker == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
 	if z.Landing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4170,6 +4174,11 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.IsBare)
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "I"
+			o = append(o, 0xa1, 0x49)
+			o = msgp.AppendBool(o, z.IgnoresRedirect)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "M"
 			o = append(o, 0xa1, 0x4d)
 			o = msgp.AppendBool(o, z.HasMarker)
@@ -4181,7 +4190,7 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Tag")
 			return
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Landing"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 			if z.Landing == nil {
@@ -4343,6 +4352,12 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsBare")
 				return
 			}
+		case "I":
+			z.IgnoresRedirect, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IgnoresRedirect")
+				return
+			}
 		case "M":
 			z.HasMarker, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -4446,7 +4461,7 @@ func (z *PushRequest) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 2 + z.Stamp.Msgsize() + 2 + z.ConnectionStamp.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8
+	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 2 + z.Stamp.Msgsize() + 2 + z.ConnectionStamp.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8
 	if z.Landing == nil {
 		s += msgp.NilSize
 	} else {
