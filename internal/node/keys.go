@@ -12,7 +12,7 @@ func (n *node) watchKeys() error {
 	n.directory.SetKeyWatcher(n.keys)
 	n.keys.Subscribe(func(keys keyring.UsableKeys) {
 		var secrets [][]byte
-		for _, key := range keys.Secrets {
+		for _, key := range keys.PeerSecrets {
 			secrets = append(secrets, key.Secret)
 		}
 		if err := n.network.SetSecrets(secrets); err != nil {

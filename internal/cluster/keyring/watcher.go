@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -16,7 +17,11 @@ const reloadInterval = time.Second
 
 // UsableKeys has the result of Keyring.ListUsableKeys for each kind.
 type UsableKeys struct {
+	// Secrets and AdminTokens omit only the keys that have certainly expired, so their user checks each ExpiresAt.
 	Secrets, AdminTokens []UsableKey
+	// PeerSecrets is for handshakes, which check no time. Until the cluster's time is known it follows the wall
+	// clock, because the node must not admit a peer with an expired secret whenever it starts.
+	PeerSecrets []UsableKey
 	// Trusted is nil unless the node may have missed a rotation. It then has the keys that may start a request.
 	Trusted *UsableKeys
 }
@@ -37,7 +42,7 @@ type Watcher struct {
 	path string
 
 	mutex sync.Mutex
-	// getEarliestTime returns a time that has certainly passed, in Unix milliseconds.
+	// getEarliestTime returns a time that has certainly passed, in Unix milliseconds, or 0.
 	getEarliestTime func() int64
 	keyring         Keyring
 	fileError       string
@@ -153,10 +158,12 @@ func selectTrustedKeys(usable []UsableKey, connectivity Connectivity) (trusted [
 }
 
 func (w *Watcher) publishKeysLocked() {
-	now := time.UnixMilli(w.getEarliestTime())
+	earliest := w.getEarliestTime()
+	now, assumedTime := time.UnixMilli(earliest), time.UnixMilli(cmp.Or(earliest, time.Now().UnixMilli()))
 	usable := UsableKeys{
 		Secrets:     w.keyring.ListUsableKeys(api.KeyKindSecret, w.retirements, now),
 		AdminTokens: w.keyring.ListUsableKeys(api.KeyKindAdminToken, w.retirements, now),
+		PeerSecrets: w.keyring.ListUsableKeys(api.KeyKindSecret, w.retirements, assumedTime),
 	}
 	secrets, isSecretCurrent := selectTrustedKeys(usable.Secrets, w.connectivity)
 	adminTokens, isAdminTokenCurrent := selectTrustedKeys(usable.AdminTokens, w.connectivity)

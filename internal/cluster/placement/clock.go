@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -16,12 +15,6 @@ import (
 func (d *Directory) OpenClock(network *transport.Network) *clock.Clock {
 	d.clock = clock.New(network, d.listClockPeers)
 	return d.clock
-}
-
-// getKeyExpiryTime returns the time by which the node drops expired keys. Until it has compared clocks, it follows
-// its own, because it must not admit a peer with an expired secret whenever it starts.
-func (d *Directory) getKeyExpiryTime() int64 {
-	return cmp.Or(d.clock.GetEarliest(), time.Now().UnixMilli())
 }
 
 // readOverlapStart returns the time from which the overlap of a key counts, or the zero time if it is not known precisely.

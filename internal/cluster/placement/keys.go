@@ -17,7 +17,7 @@ func (d *Directory) SetKeyWatcher(keys *keyring.Watcher) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.keys = keys
-	keys.SetClock(d.getKeyExpiryTime)
+	keys.SetClock(d.clock.GetEarliest)
 	keys.SetRetirements(d.view.Load().Retirements)
 }
 

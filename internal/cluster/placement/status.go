@@ -72,7 +72,7 @@ func (s *Service) collectStatus(ctx context.Context) *api.Cluster {
 	members := view.ListMembers()
 	observed := s.observeSections(ctx, view, members)
 	observed.recheckLeaderless(func(nodes []model.NodeID) *observation { return s.observeSections(ctx, view, nodes) })
-	observed.now = s.Directory.getKeyExpiryTime()
+	observed.now = s.Directory.clock.GetEarliest()
 	cache.cluster = summarizeCluster(view.Map, members, observed)
 	cache.cluster.RecoveryID = s.GetRecoveryID()
 	cache.cluster.Recovery.Balanced = cache.cluster.Recovery.Balanced && s.leader.balancedVersion.Load() == view.Version
