@@ -26,4 +26,6 @@ type GarbageCollection struct {
 	// RetainingForkNames has the first 1,000 live forks that keep a version with such objects on disk, and that the
 	// token may list. The object search finds the forks with copies.
 	RetainingForkNames []string `json:"retaining_fork_names,omitempty"`
+	// RetainingDeletedForks is RetainingForkNames for the restorable forks.
+	RetainingDeletedForks []RepositoryReference `json:"retaining_deleted_forks,omitempty"`
 }

@@ -13,11 +13,15 @@ import (
 )
 
 func newRepoDeleteCommand() *cobra.Command {
-	var namespace string
+	var namespace, id string
 	var options client.NamespaceDeletionOptions
-	command := newClientCommand("delete [NAMESPACE/NAME]", "Delete a repository, or all of a namespace", func(s *session, arguments []string) error {
+	var command *cobra.Command
+	command = newClientCommand("delete [NAMESPACE/NAME]", "Delete a repository, or all of a namespace", func(s *session, arguments []string) error {
 		if (namespace == "") == (len(arguments) == 0) {
 			return errors.New("expected either a repository name or --namespace")
+		}
+		if command.Flags().Changed("id") && (id == "" || namespace != "") {
+			return errors.New("--id needs a repository id, and excludes --namespace")
 		}
 		if namespace != "" {
 			return s.deleteNamespace(strings.TrimSuffix(namespace, "/"), options)
@@ -26,9 +30,10 @@ func newRepoDeleteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		deleteRepository := s.client.DeleteRepository
+		target := s.client.WithRepositoryID(id)
+		deleteRepository := target.DeleteRepository
 		if options.Purge {
-			deleteRepository = s.client.PurgeRepository
+			deleteRepository = target.PurgeRepository
 		}
 		if err := deleteRepository(s.ctx, name); err != nil {
 			return err
@@ -37,6 +42,7 @@ func newRepoDeleteCommand() *cobra.Command {
 	})
 	flags := command.Flags()
 	flags.StringVar(&namespace, "namespace", "", "delete every unprotected repository in this namespace")
+	flags.StringVar(&id, "id", "", "delete only the repository with this id; with --purge, it can be a deleted one whose name was reused")
 	flags.BoolVar(&options.Force, "force", false, "with --namespace, also delete the repositories that are read-only or deny force pushes")
 	flags.BoolVar(&options.Purge, "purge", false, "delete without a restore window")
 	return command

@@ -28,9 +28,17 @@ func newRepoFindObjectsCommand() *cobra.Command {
 	return command
 }
 
+// formatPurgeTarget returns the arguments with which `repo delete --purge` finds exactly repository.
+func formatPurgeTarget(repository api.RepositoryReference) string {
+	if repository.Deleted {
+		return fmt.Sprintf("%s --id %s (deleted)", repository.Name, repository.ID)
+	}
+	return repository.Name
+}
+
 func printObjectSearch(table io.Writer, result *api.ObjectSearchPage) {
-	for _, name := range result.Holders {
-		fmt.Fprintf(table, "holder\t%s\n", name)
+	for _, holder := range result.HolderRepos {
+		fmt.Fprintf(table, "holder\t%s\n", formatPurgeTarget(holder))
 	}
 	for _, name := range result.Unsearched {
 		fmt.Fprintf(table, "unsearched\t%s\n", name)

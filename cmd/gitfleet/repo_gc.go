@@ -24,6 +24,9 @@ func newRepoGCCommand() *cobra.Command {
 			for _, fork := range result.RetainingForkNames {
 				fmt.Fprintf(table, "\t%s\n", fork)
 			}
+			for _, fork := range result.RetainingDeletedForks {
+				fmt.Fprintf(table, "\t%s\n", formatPurgeTarget(fork))
+			}
 		})
 	})
 	command.Flags().StringVar(&input.Prune, "prune", api.PruneExpired, `"now" removes every unreachable object, and "expired" those whose retention has ended`)

@@ -24,8 +24,14 @@ func (s *Server) collectGarbage(c *call) error {
 	}
 	c.isReplay = result.IsReplay
 	names := slices.DeleteFunc(result.RetainingForkNames, func(name string) bool { return c.claims.Authorize(auth.List, name) != nil })
+	var deletedForks []api.RepositoryReference
+	for _, fork := range result.RetainingDeletedForks {
+		if len(deletedForks) < shardapi.MaxRetainingForkNames && c.claims.Authorize(auth.List, fork.Name) == nil {
+			deletedForks = append(deletedForks, describeReference(fork))
+		}
+	}
 	return c.sendJSON(http.StatusOK, api.GarbageCollection{
 		RemovedObjects: result.RemovedObjectCount, RemovedBytes: result.RemovedBytes, SizeBytes: result.SizeBytes, RetainingForks: result.RetainingForkCount,
-		RetainingForkNames: names[:min(len(names), shardapi.MaxRetainingForkNames)],
+		RetainingForkNames: names[:min(len(names), shardapi.MaxRetainingForkNames)], RetainingDeletedForks: deletedForks,
 	})
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strings"
 
 	"gitfleet/api"
@@ -51,9 +52,16 @@ func (s *Server) searchObjects(c *call) error {
 		page.NextCursor = api.NullString(api.CursorPrefix + search.Names[limit-1])
 	}
 	result := s.backend.SearchObjects(c.ctx, search)
-	page.Holders = append(page.Holders, result.Holders...)
+	for _, holder := range result.Holders {
+		page.Holders, page.HolderRepos = append(page.Holders, holder.Name), append(page.HolderRepos, describeReference(holder))
+	}
+	page.Holders = slices.Compact(page.Holders)
 	page.Unsearched = append(page.Unsearched, result.Unsearched...)
 	return c.sendJSON(http.StatusOK, page)
+}
+
+func describeReference(reference shardapi.RepositoryReference) api.RepositoryReference {
+	return api.RepositoryReference{Name: reference.Name, ID: reference.ID.String(), Deleted: reference.IsDeleted}
 }
 
 func parseSearchedIDs(texts []string) (ids []object.ID, err error) {

@@ -37,7 +37,7 @@ func (r *Router) SearchObjects(ctx context.Context, call shardapi.ObjectSearchCa
 		total.Unsearched = append(total.Unsearched, result.Unsearched...)
 		return nil // The failure of one shard must not cancel the others.
 	})
-	slices.Sort(total.Holders)
+	shardapi.SortReferences(total.Holders)
 	slices.Sort(total.Unsearched)
 	return total
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/cluster/clock"
@@ -81,4 +82,19 @@ func TestPropose_refusesWithoutASecondClock(t *testing.T) {
 	require.Equal(t, status.Unavailable, getCallCode(n, shardapi.Create, newCreateCall("a/b")))
 	c.openClock(c.StartNetwork(t, 2))
 	waitUntil(t, func() bool { _, err := callNode(n, shardapi.Create, newCreateCall("a/b")); return err == nil })
+}
+
+// The catalog ends these two deadlines while it applies other commands than Expire.
+func TestPropose_endsNoTombstoneOrPushRecordByTheLaterClock(t *testing.T) {
+	t.Parallel()
+	_, l := startWithClockErrors(t, map[model.NodeID]time.Duration{2: clockError})
+	now := time.Now().UnixMilli()
+	purged := addRecord(t, l, model.Repository{LastPushAt: now})
+	requireCommand(t, l, catalog.Command{Time: now, PushSteps: []model.PushStep{{Name: "a/b", Repo: purged, Key: 1}}})
+	requireCommand(t, l, catalog.Command{Delete: &purged})
+	assert.NotNil(t, queryCatalog(t, l, func(c *catalog.Catalog) *catalog.Tombstone { return c.GetTombstone(purged) }))
+
+	step := model.PushStep{Name: "a/b", Repo: model.NewRepoID(1), Key: 2}
+	requireCommand(t, l, catalog.Command{PushSteps: []model.PushStep{step}})
+	assert.NotZero(t, queryCatalog(t, l, func(c *catalog.Catalog) int64 { return c.GetPusher(&step).OtherPushExpiresAt }))
 }

@@ -116,11 +116,11 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	if call.IsImmediate && !collected.State.Collected.IsZero() {
 		l.service.config.Chunks.RequestEarlyExpiry()
 	}
-	forkCount, forkNames, err := l.findRetainingForks(ctx, collected)
-	return &shardapi.CollectResponse{
+	response := &shardapi.CollectResponse{
 		RemovedObjectCount: max(before.ObjectCount+removed.RemovedObjectCount, after.ObjectCount), RemovedBytes: max(before.Bytes+removed.RemovedBytes, after.Bytes),
-		SizeBytes: collected.SizeBytes, RetainingForkCount: forkCount, RetainingForkNames: forkNames,
-	}, err
+		SizeBytes: collected.SizeBytes,
+	}
+	return response, l.findRetainingForks(ctx, collected, response)
 }
 
 // collectGarbage removes the unreachable objects of a repository: with isImmediate all of them, and

@@ -3,6 +3,7 @@ package owner
 import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -57,6 +58,8 @@ type retainingResponse struct {
 	ReadableCount int
 	// LiveNames omits the restorable forks, whose names may belong to other repositories by now.
 	LiveNames []string
+	// DeletedForks has those.
+	DeletedForks []shardapi.RepositoryReference `msg:",omitempty"`
 	// Children lists their own forks that inherit such a version, or all of them with retainingCall.HasCandidates.
 	Children []model.RepoID
 	// Candidates lists all their own forks, without retainingCall.HasCandidates.

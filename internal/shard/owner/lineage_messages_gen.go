@@ -4,6 +4,7 @@ package owner
 
 import (
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -358,12 +359,16 @@ func (z *retainingCall) Msgsize() (s int) {
 func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
+	if z.DeletedForks == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
 	if z.Candidates == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -379,24 +384,36 @@ func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		for za0001 := range z.LiveNames {
 			o = msgp.AppendString(o, z.LiveNames[za0001])
 		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "DeletedForks"
+			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64, 0x46, 0x6f, 0x72, 0x6b, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedForks)))
+			for za0002 := range z.DeletedForks {
+				o, err = z.DeletedForks[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DeletedForks", za0002)
+					return
+				}
+			}
+		}
 		// string "Children"
 		o = append(o, 0xa8, 0x43, 0x68, 0x69, 0x6c, 0x64, 0x72, 0x65, 0x6e)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Children)))
-		for za0002 := range z.Children {
-			o, err = z.Children[za0002].MarshalMsg(o)
+		for za0003 := range z.Children {
+			o, err = z.Children[za0003].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Children", za0002)
+				err = msgp.WrapError(err, "Children", za0003)
 				return
 			}
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "Candidates"
 			o = append(o, 0xaa, 0x43, 0x61, 0x6e, 0x64, 0x69, 0x64, 0x61, 0x74, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Candidates)))
-			for za0003 := range z.Candidates {
-				o, err = z.Candidates[za0003].MarshalMsg(o)
+			for za0004 := range z.Candidates {
+				o, err = z.Candidates[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Candidates", za0003)
+					err = msgp.WrapError(err, "Candidates", za0004)
 					return
 				}
 			}
@@ -448,41 +465,60 @@ func (z *retainingResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Children":
+		case "DeletedForks":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedForks")
+				return
+			}
+			if cap(z.DeletedForks) >= int(zb0003) {
+				z.DeletedForks = (z.DeletedForks)[:zb0003]
+			} else {
+				z.DeletedForks = make([]shardapi.RepositoryReference, zb0003)
+			}
+			for za0002 := range z.DeletedForks {
+				bts, err = z.DeletedForks[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeletedForks", za0002)
+					return
+				}
+			}
+		case "Children":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Children")
 				return
 			}
-			if cap(z.Children) >= int(zb0003) {
-				z.Children = (z.Children)[:zb0003]
+			if cap(z.Children) >= int(zb0004) {
+				z.Children = (z.Children)[:zb0004]
 			} else {
-				z.Children = make([]model.RepoID, zb0003)
+				z.Children = make([]model.RepoID, zb0004)
 			}
-			for za0002 := range z.Children {
-				bts, err = z.Children[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Children {
+				bts, err = z.Children[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Children", za0002)
+					err = msgp.WrapError(err, "Children", za0003)
 					return
 				}
 			}
 		case "Candidates":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Candidates")
 				return
 			}
-			if cap(z.Candidates) >= int(zb0004) {
-				z.Candidates = (z.Candidates)[:zb0004]
+			if cap(z.Candidates) >= int(zb0005) {
+				z.Candidates = (z.Candidates)[:zb0005]
 			} else {
-				z.Candidates = make([]model.RepoID, zb0004)
+				z.Candidates = make([]model.RepoID, zb0005)
 			}
-			for za0003 := range z.Candidates {
-				bts, err = z.Candidates[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Candidates {
+				bts, err = z.Candidates[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Candidates", za0003)
+					err = msgp.WrapError(err, "Candidates", za0004)
 					return
 				}
 			}
@@ -504,13 +540,17 @@ func (z *retainingResponse) Msgsize() (s int) {
 	for za0001 := range z.LiveNames {
 		s += msgp.StringPrefixSize + len(z.LiveNames[za0001])
 	}
+	s += 13 + msgp.ArrayHeaderSize
+	for za0002 := range z.DeletedForks {
+		s += z.DeletedForks[za0002].Msgsize()
+	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0002 := range z.Children {
-		s += z.Children[za0002].Msgsize()
+	for za0003 := range z.Children {
+		s += z.Children[za0003].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0003 := range z.Candidates {
-		s += z.Candidates[za0003].Msgsize()
+	for za0004 := range z.Candidates {
+		s += z.Candidates[za0004].Msgsize()
 	}
 	return
 }

@@ -1,13 +1,16 @@
 package owner
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -18,6 +21,9 @@ import (
 // shardSearchTimeout bounds one call. The names that remain after it are reported as unsearched.
 const shardSearchTimeout = 15 * time.Second
 
+// maxSearchAttempts bounds the versions that are tried for one name.
+const maxSearchAttempts = 3
+
 // objectSearch is the state of one shardapi.SearchObjects call.
 type objectSearch struct {
 	leader
@@ -27,32 +33,57 @@ type objectSearch struct {
 }
 
 func (l leader) searchObjects(ctx context.Context, call *shardapi.ObjectSearchCall) (*shardapi.ObjectSearchResult, error) {
-	records := map[string][]*model.Repository{}
-	if err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		for _, name := range call.Names {
-			records[name] = c.ListNamed(name)
-		}
-		return nil
-	}); err != nil {
+	records, err := l.listNamed(ctx, call.Names...)
+	if err != nil {
 		return nil, err
 	}
+	failpoint.WaitIfHeld(failpoint.ObjectSearch)
 	ctx, cancel := context.WithTimeout(ctx, shardSearchTimeout)
 	defer cancel()
 	search := objectSearch{leader: l, call: call, layerResults: map[model.Snapshot]bool{}}
 	result := new(shardapi.ObjectSearchResult)
 	for _, name := range call.Names {
-		isHolder, hasFailed := false, false
-		for _, repository := range records[name] {
-			isFound, err := search.searchRepository(ctx, repository)
-			isHolder, hasFailed = isHolder || isFound, hasFailed || err != nil
-		}
-		if isHolder {
-			result.Holders = append(result.Holders, name)
-		} else if hasFailed {
+		holders, err := search.searchName(ctx, name, records[name])
+		if result.Holders = append(result.Holders, holders...); len(holders) == 0 && err != nil {
 			result.Unsearched = append(result.Unsearched, name)
 		}
 	}
 	return result, nil
+}
+
+// listNamed returns the current result of catalog.Catalog.ListNamed for each of names.
+func (l leader) listNamed(ctx context.Context, names ...string) (map[string][]*model.Repository, error) {
+	records := map[string][]*model.Repository{}
+	return records, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		for _, name := range names {
+			records[name] = c.ListNamed(name)
+		}
+		return nil
+	})
+}
+
+// searchName returns the holders among records, which have name. A purge or a write can remove a version before its
+// turn comes, so after a failure it continues with the current records, if they differ.
+func (s objectSearch) searchName(ctx context.Context, name string, records []*model.Repository) ([]shardapi.RepositoryReference, error) {
+	isSameVersion := func(a, b *model.Repository) bool { return a.State.GetSnapshot() == b.State.GetSnapshot() }
+	for attempt := 1; ; attempt++ {
+		var holders []shardapi.RepositoryReference
+		var failure error
+		for _, record := range records {
+			isFound, err := s.searchRepository(ctx, record)
+			if failure = cmp.Or(failure, err); isFound {
+				holders = append(holders, shardapi.NewRepositoryReference(record))
+			}
+		}
+		if failure == nil || attempt == maxSearchAttempts || ctx.Err() != nil {
+			return holders, failure
+		}
+		current, err := s.listNamed(ctx, name)
+		if err != nil || slices.EqualFunc(current[name], records, isSameVersion) {
+			return holders, failure
+		}
+		records = current[name]
+	}
 }
 
 func (s objectSearch) searchRepository(ctx context.Context, repository *model.Repository) (bool, error) {

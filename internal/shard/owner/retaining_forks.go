@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
 )
 
 // A collection does not record which objects it removed, and a merge or a push can copy one into any fork. So every
@@ -31,22 +32,23 @@ var allVersions = model.CollectedVersions{End: math.MaxUint64}
 type forkWalk struct {
 	leader
 	isVisited map[model.RepoID]bool
-	// otherChildren collects retainingResponse.Candidates.
+	// result collects the forks that the responses name, and otherChildren their retainingResponse.Candidates.
+	result        *shardapi.CollectResponse
 	otherChildren []model.RepoID
 	// isIncomplete is set once a shard has failed, or more than maxRetainingForks forks were found.
 	isIncomplete bool
 }
 
-// findRetainingForks returns an upper bound of the descendants of repository that have objects which it has collected,
-// and the names of the live ones that pin a version with such objects.
-func (l leader) findRetainingForks(ctx context.Context, repository *model.Repository) (count int, names []string, err error) {
+// findRetainingForks adds to result an upper bound of the descendants of repository that have objects which it has
+// collected, and names those that pin a version with such objects.
+func (l leader) findRetainingForks(ctx context.Context, repository *model.Repository, result *shardapi.CollectResponse) error {
 	state := &repository.State
 	if state.Collected.IsZero() && repository.Origin == nil { // A restore can omit the collections of its source.
-		return 0, nil, nil
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, transport.ShortTimeout)
 	defer cancel()
-	walk := &forkWalk{leader: l, isVisited: map[model.RepoID]bool{}}
+	walk := &forkWalk{leader: l, result: result, isVisited: map[model.RepoID]bool{}}
 	var pinning []model.RepoID
 	children, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []model.RepoID {
 		walk.isIncomplete = c.GetRecovery().MayLackPins()
@@ -54,11 +56,12 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 		return c.ListRetainingForks(state.ID, state.ID, allVersions, maxRetainingForks)
 	})
 	if err != nil {
-		return 0, nil, err
+		return err
 	}
 	call := retainingCall{Ancestor: state.ID, Collected: state.Collected}
-	count, names = walk.visitDescendants(ctx, call, pinning)
-	slices.Sort(names)
+	count := walk.visitDescendants(ctx, call, pinning)
+	slices.Sort(result.RetainingForkNames)
+	shardapi.SortReferences(result.RetainingDeletedForks)
 	count = max(count, min(len(pinning), 1)) // A purged fork keeps the bytes until it has released its pin.
 
 	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
@@ -68,16 +71,17 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 	} else {
 		call.Collected = allVersions // An older node cannot check a candidate, so each one counts.
 	}
-	walk.isVisited[state.ID] = true
-	candidateCount, _ := walk.visitDescendants(ctx, call, append(children, walk.otherChildren...))
+	// The candidates are not named, although an older node returns their names.
+	walk.isVisited[state.ID], walk.result = true, new(shardapi.CollectResponse)
+	result.RetainingForkCount = count + walk.visitDescendants(ctx, call, append(children, walk.otherChildren...))
 	if walk.isIncomplete {
-		return maxRetainingForks, names, nil
+		result.RetainingForkCount = maxRetainingForks
 	}
-	return count + candidateCount, names, nil
+	return nil
 }
 
 // visitDescendants sends call for forks and, level by level, for the children that the responses name.
-func (w *forkWalk) visitDescendants(ctx context.Context, call retainingCall, forks []model.RepoID) (count int, names []string) {
+func (w *forkWalk) visitDescendants(ctx context.Context, call retainingCall, forks []model.RepoID) (count int) {
 	for len(forks) > 0 {
 		forksByShard := map[model.ShardID][]model.RepoID{}
 		for _, fork := range forks {
@@ -90,11 +94,13 @@ func (w *forkWalk) visitDescendants(ctx context.Context, call retainingCall, for
 		}
 		forks = nil
 		for _, response := range w.sendCalls(ctx, call, forksByShard) {
-			count, names = count+response.ReadableCount, append(names, response.LiveNames...)
+			count += response.ReadableCount
+			w.result.RetainingForkNames = append(w.result.RetainingForkNames, response.LiveNames...)
+			w.result.RetainingDeletedForks = append(w.result.RetainingDeletedForks, response.DeletedForks...)
 			forks, w.otherChildren = append(forks, response.Children...), append(w.otherChildren, response.Candidates...)
 		}
 	}
-	return count, names
+	return count
 }
 
 func (w *forkWalk) sendCalls(ctx context.Context, template retainingCall, forksByShard map[model.ShardID][]model.RepoID) (responses []*retainingResponse) {
@@ -134,6 +140,8 @@ func (l leader) visitRetainingForks(ctx context.Context, call *retainingCall) (*
 			}
 			if fork.Phase == model.Live && !call.HasCandidates {
 				response.LiveNames = append(response.LiveNames, fork.Name)
+			} else if fork.Phase == model.Restorable && !call.HasCandidates {
+				response.DeletedForks = append(response.DeletedForks, shardapi.NewRepositoryReference(fork))
 			}
 			if fork.PinCount == 0 {
 				continue

@@ -31,6 +31,8 @@ type CollectResponse struct {
 	RetainingForkCount                          int
 	// RetainingForkNames is sorted, and includes those that the caller may not list.
 	RetainingForkNames []string
+	// RetainingDeletedForks is the same for restorable forks.
+	RetainingDeletedForks []RepositoryReference `msg:",omitempty"`
 	// IsReplay is that of WriteResponse.
 	IsReplay bool `msg:",omitempty"`
 }

@@ -1142,12 +1142,16 @@ func (z *CollectCall) Msgsize() (s int) {
 func (z *CollectResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
-	if z.IsReplay == false {
+	if z.RetainingDeletedForks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.IsReplay == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1173,6 +1177,27 @@ func (z *CollectResponse) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.RetainingForkNames[za0001])
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "RetainingDeletedForks"
+			o = append(o, 0xb5, 0x52, 0x65, 0x74, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64, 0x46, 0x6f, 0x72, 0x6b, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RetainingDeletedForks)))
+			for za0002 := range z.RetainingDeletedForks {
+				// map header, size 3
+				// string "Name"
+				o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+				o = msgp.AppendString(o, z.RetainingDeletedForks[za0002].Name)
+				// string "ID"
+				o = append(o, 0xa2, 0x49, 0x44)
+				o, err = z.RetainingDeletedForks[za0002].ID.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RetainingDeletedForks", za0002, "ID")
+					return
+				}
+				// string "IsDeleted"
+				o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
+				o = msgp.AppendBool(o, z.RetainingDeletedForks[za0002].IsDeleted)
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "IsReplay"
 			o = append(o, 0xa8, 0x49, 0x73, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x79)
 			o = msgp.AppendBool(o, z.IsReplay)
@@ -1242,6 +1267,60 @@ func (z *CollectResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RetainingDeletedForks":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetainingDeletedForks")
+				return
+			}
+			if cap(z.RetainingDeletedForks) >= int(zb0003) {
+				z.RetainingDeletedForks = (z.RetainingDeletedForks)[:zb0003]
+			} else {
+				z.RetainingDeletedForks = make([]RepositoryReference, zb0003)
+			}
+			for za0002 := range z.RetainingDeletedForks {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RetainingDeletedForks", za0002)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RetainingDeletedForks", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.RetainingDeletedForks[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RetainingDeletedForks", za0002, "Name")
+							return
+						}
+					case "ID":
+						bts, err = z.RetainingDeletedForks[za0002].ID.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RetainingDeletedForks", za0002, "ID")
+							return
+						}
+					case "IsDeleted":
+						z.RetainingDeletedForks[za0002].IsDeleted, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RetainingDeletedForks", za0002, "IsDeleted")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RetainingDeletedForks", za0002)
+							return
+						}
+					}
+				}
+			}
 		case "IsReplay":
 			z.IsReplay, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1265,6 +1344,10 @@ func (z *CollectResponse) Msgsize() (s int) {
 	s = 1 + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 19 + msgp.IntSize + 19 + msgp.ArrayHeaderSize
 	for za0001 := range z.RetainingForkNames {
 		s += msgp.StringPrefixSize + len(z.RetainingForkNames[za0001])
+	}
+	s += 22 + msgp.ArrayHeaderSize
+	for za0002 := range z.RetainingDeletedForks {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.RetainingDeletedForks[za0002].Name) + 3 + z.RetainingDeletedForks[za0002].ID.Msgsize() + 10 + msgp.BoolSize
 	}
 	s += 9 + msgp.BoolSize
 	return
@@ -3632,7 +3715,20 @@ func (z *ObjectSearchResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x82, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
 	for za0001 := range z.Holders {
-		o = msgp.AppendString(o, z.Holders[za0001])
+		// map header, size 3
+		// string "Name"
+		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Holders[za0001].Name)
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.Holders[za0001].ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders", za0001, "ID")
+			return
+		}
+		// string "IsDeleted"
+		o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Holders[za0001].IsDeleted)
 	}
 	// string "Unsearched"
 	o = append(o, 0xaa, 0x55, 0x6e, 0x73, 0x65, 0x61, 0x72, 0x63, 0x68, 0x65, 0x64)
@@ -3671,26 +3767,61 @@ func (z *ObjectSearchResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.Holders) >= int(zb0002) {
 				z.Holders = (z.Holders)[:zb0002]
 			} else {
-				z.Holders = make([]string, zb0002)
+				z.Holders = make([]RepositoryReference, zb0002)
 			}
 			for za0001 := range z.Holders {
-				z.Holders[za0001], bts, err = msgp.ReadStringBytes(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Holders", za0001)
 					return
 				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Holders", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Holders[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Holders", za0001, "Name")
+							return
+						}
+					case "ID":
+						bts, err = z.Holders[za0001].ID.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Holders", za0001, "ID")
+							return
+						}
+					case "IsDeleted":
+						z.Holders[za0001].IsDeleted, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Holders", za0001, "IsDeleted")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Holders", za0001)
+							return
+						}
+					}
+				}
 			}
 		case "Unsearched":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unsearched")
 				return
 			}
-			if cap(z.Unsearched) >= int(zb0003) {
-				z.Unsearched = (z.Unsearched)[:zb0003]
+			if cap(z.Unsearched) >= int(zb0004) {
+				z.Unsearched = (z.Unsearched)[:zb0004]
 			} else {
-				z.Unsearched = make([]string, zb0003)
+				z.Unsearched = make([]string, zb0004)
 			}
 			for za0002 := range z.Unsearched {
 				z.Unsearched[za0002], bts, err = msgp.ReadStringBytes(bts)
@@ -3715,7 +3846,7 @@ func (z *ObjectSearchResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *ObjectSearchResult) Msgsize() (s int) {
 	s = 1 + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Holders {
-		s += msgp.StringPrefixSize + len(z.Holders[za0001])
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Holders[za0001].Name) + 3 + z.Holders[za0001].ID.Msgsize() + 10 + msgp.BoolSize
 	}
 	s += 11 + msgp.ArrayHeaderSize
 	for za0002 := range z.Unsearched {
@@ -4805,6 +4936,80 @@ func (z Repositories) Msgsize() (s int) {
 			s += z[zb0003].Msgsize()
 		}
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RepositoryReference) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Name"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "ID"
+	o = append(o, 0xa2, 0x49, 0x44)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	// string "IsDeleted"
+	o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsDeleted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RepositoryReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "ID":
+			bts, err = z.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "IsDeleted":
+			z.IsDeleted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDeleted")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RepositoryReference) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 10 + msgp.BoolSize
 	return
 }
 

@@ -1,6 +1,9 @@
 package shardapi
 
 import (
+	"slices"
+	"strings"
+
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
@@ -24,4 +27,24 @@ func (c *ObjectSearchCall) FindShard(shardCount int) model.ShardID {
 }
 
 // ObjectSearchResult has the lists of api.ObjectSearchPage. No name is in both.
-type ObjectSearchResult struct{ Holders, Unsearched []string }
+type ObjectSearchResult struct {
+	Holders    []RepositoryReference
+	Unsearched []string
+}
+
+// RepositoryReference has the fields of api.RepositoryReference.
+type RepositoryReference struct {
+	Name      string
+	ID        model.RepoID
+	IsDeleted bool
+}
+
+// NewRepositoryReference describes a live or restorable repository.
+func NewRepositoryReference(record *model.Repository) RepositoryReference {
+	return RepositoryReference{Name: record.Name, ID: record.State.ID, IsDeleted: record.Phase != model.Live}
+}
+
+// SortReferences sorts by name, and keeps the order within a name.
+func SortReferences(references []RepositoryReference) {
+	slices.SortStableFunc(references, func(a, b RepositoryReference) int { return strings.Compare(a.Name, b.Name) })
+}

@@ -29,6 +29,9 @@ const Prepared Name = "prepared"
 // Planning is reached when a clone has been negotiated and needs a derived pack.
 const Planning Name = "planning"
 
+// ObjectSearch is reached when an owner has read the records of a search and has searched none.
+const ObjectSearch Name = "object-search"
+
 // CatalogWrite is reached when a checkpoint has written databases and has not written the catalog.
 const CatalogWrite Name = "catalog-write"
 

@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/api"
+	"gitfleet/internal/support/failpoint"
+	"gitfleet/test/testcluster"
+)
+
+// runRepoCommand returns the output of `gitfleet repo`, with one space between its words.
+func (f *fixture) runRepoCommand(token string, arguments ...string) string {
+	f.t.Helper()
+	command := exec.CommandContext(f.t.Context(), testcluster.GetExecutable(f.t), append([]string{"repo"}, arguments...)...)
+	command.Env, command.Dir = f.buildEnvironment("GITFLEET_TOKEN="+token), f.t.TempDir()
+	output, err := command.CombinedOutput()
+	require.NoError(f.t, err, "%s", output)
+	return strings.Join(strings.Fields(string(output)), " ")
+}
+
+// A purge by name would destroy the live repository, which never had the secret.
+func TestErasure_purgesDeletedForksWhoseNamesWereReused(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1, "--restore-window=1h"), testcluster.NewWorkTree(t)
+	writer, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
+	require.NoError(t, err)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit, secretCommit := f.pushFile(tree, "team/base", inlineBytes), f.pushFile(tree, "team/base", inlineBytes)
+	ids := map[string]string{}
+	for _, request := range []api.ForkRequest{{Name: "team/whole"}, {Name: "team/restricted", Commit: firstCommit}, {Name: "other/whole"}} {
+		var fork api.Repository
+		f.Nodes[0].Call(http.MethodPost, "/v1/repos/team/base/forks", request, &fork)
+		require.NoError(t, f.admin.DeleteRepository(t.Context(), request.Name))
+		f.Nodes[0].CreateRepository(request.Name)
+		ids[request.Name] = fork.ID
+	}
+	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+	f.runRepoCommand(writer.Token, "gc", "team/base", "--prune", "now")
+
+	require.Equal(t, "holder team/whole --id "+ids["team/whole"]+" (deleted)", f.runRepoCommand(writer.Token, "find-objects", "team", secretCommit))
+	f.runRepoCommand(writer.Token, "delete", "team/whole", "--id", ids["team/whole"], "--purge")
+	require.Equal(t, "no repository has these objects", f.runRepoCommand(writer.Token, "find-objects", "team", secretCommit))
+
+	output := f.runRepoCommand(writer.Token, "gc", "team/base", "--prune", "now")
+	require.Contains(t, output, "team/restricted --id "+ids["team/restricted"]+" (deleted)")
+	require.NotContains(t, output, "other/")
+	f.runRepoCommand(writer.Token, "delete", "team/restricted", "--id", ids["team/restricted"], "--purge")
+	result := f.pruneNow("team/base")
+	require.Empty(t, result.RetainingForkNames)
+	require.Equal(t, []api.RepositoryReference{{Name: "other/whole", ID: ids["other/whole"], Deleted: true}}, result.RetainingDeletedForks)
+	f.runRepoCommand(f.AdminToken, "delete", "other/whole", "--id", ids["other/whole"], "--purge")
+	f.waitForNoRetainingFork("team/base")
+	for name := range ids {
+		f.Nodes[0].Call(http.MethodGet, "/v1/repos/"+name, nil, nil)
+	}
+}
+
+func TestSearchObjects_omitsARepositoryThatIsPurgedDuringTheSearch(t *testing.T) {
+	t.Parallel()
+	holdPath := filepath.Join(t.TempDir(), string(failpoint.ObjectSearch))
+	f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Options{ShardCount: 1, ConfigureNode: func(node *testcluster.Node) {
+		node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+filepath.Dir(holdPath))
+	}})}
+	f.admin = f.newClient(testcluster.Timeout)
+	f.Nodes[0].CreateRepository("team/base")
+	commit := f.commitFile("team/base", inlineBytes)
+	f.Nodes[0].CreateRepository("team/purged")
+	f.commitFile("team/purged", inlineBytes)
+
+	require.NoError(t, os.WriteFile(holdPath, nil, 0o600))
+	var search errgroup.Group
+	var result *api.ObjectSearchPage
+	search.Go(func() (err error) {
+		result, err = f.admin.SearchObjects(t.Context(), "team", []string{commit})
+		return err
+	})
+	testcluster.WaitUntil(t, func() error { _, err := os.Stat(holdPath + failpoint.ReachedSuffix); return err })
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/purged"))
+	require.NoError(t, os.Remove(holdPath))
+	require.NoError(t, search.Wait())
+	require.Equal(t, []string{"team/base"}, result.Holders)
+	require.Empty(t, result.Unsearched)
+}
