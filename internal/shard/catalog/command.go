@@ -19,6 +19,8 @@ type Command struct {
 	Version model.ClusterVersion `msg:"-"`
 	// Time is the cluster's time in Unix milliseconds: its upper bound, or for Expire its lower bound.
 	Time int64 `msg:"t,omitempty"`
+	// TimeError, from cluster version 5, is the distance from Time down to the lower bound.
+	TimeError int64 `msg:"te,omitempty"`
 	// Attempts lists the client requests that the command carries out.
 	Attempts    []model.Attempt    `msg:"a,omitempty"`
 	Idempotency *model.Idempotency `msg:"i,omitempty"`
@@ -102,6 +104,9 @@ type Command struct {
 	// Expire removes a batch of repositories, idempotency records and revocations that expired by Time.
 	Expire bool `msg:"ex,omitempty"`
 }
+
+// getEarliestTime returns the time with which the command may end a deadline. A deadline begins at Time.
+func (c *Command) getEarliestTime() int64 { return c.Time - c.TimeError }
 
 // HousekeepingTask is work that a shard's leader has to do for a repository.
 type HousekeepingTask struct {

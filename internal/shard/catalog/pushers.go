@@ -42,24 +42,24 @@ func (c *Catalog) GetPusher(step *model.PushStep) Pusher {
 
 func (c *Catalog) recordPushSteps(command *Command) {
 	for index := range command.PushSteps {
-		c.recordPushStep(&command.PushSteps[index], command.Time)
+		c.recordPushStep(&command.PushSteps[index], command)
 		if slices.Contains(command.PushRecords, index) {
 			c.putPushRecord(&command.PushSteps[index], command.Time)
 		}
 	}
 }
 
-func (c *Catalog) recordPushStep(step *model.PushStep, now int64) {
+func (c *Catalog) recordPushStep(step *model.PushStep, command *Command) {
 	key, pusher := makePusherKey(step), c.GetPusher(step)
 	if step.Key != 0 && !step.IsRejected {
 		pusher.HasPush, pusher.LastPushSeq = true, max(pusher.LastPushSeq, step.Seq)
 	} else if step.Tag != model.NoTag && step.TagSeq >= pusher.TagSeq {
 		pusher.Tag, pusher.TagSeq = step.Tag, step.TagSeq
 	}
-	if pusher.OtherPushExpiresAt <= now {
+	if pusher.OtherPushExpiresAt <= command.getEarliestTime() {
 		pusher.OtherPushExpiresAt = 0
 	}
-	pusher.ExpiresAt = c.extendPusherExpiry(key, pusher.ExpiresAt, now)
+	pusher.ExpiresAt = c.extendPusherExpiry(key, pusher.ExpiresAt, command.Time)
 	c.putRow(key, &pusher)
 }
 

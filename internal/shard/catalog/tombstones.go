@@ -12,7 +12,7 @@ const tombstoneRetention = time.Hour
 // addTombstone accompanies the final deletion of repository by command.
 func (c *Catalog) addTombstone(repository *model.Repository, command *Command) {
 	expiresAt := repository.LastPushAt + tombstoneRetention.Milliseconds()
-	if command.Version < model.ClusterVersion4 || repository.LastPushAt == 0 || expiresAt <= command.Time {
+	if command.Version < model.ClusterVersion4 || repository.LastPushAt == 0 || expiresAt <= command.getEarliestTime() {
 		return
 	}
 	state := &repository.State

@@ -77,6 +77,9 @@ func (l leader) propose(command *catalog.Command) (catalog.Outcome, error) {
 			return catalog.Outcome{}, err
 		}
 		command.Time = now.Latest
+		if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
+			command.TimeError = now.Latest - now.Earliest
+		}
 	}
 	if err := command.SetVersion(l.service.config.Directory.GetClusterVersion()); err != nil {
 		return catalog.Outcome{}, err
