@@ -748,6 +748,14 @@ components:
         size_bytes: { type: integer, format: int64, description: The size of the repository's own packs afterwards. }
         retaining_forks: { type: integer, description: "An upper bound of the forks, at any depth, that have objects which this or an earlier collection removed. It includes every fork that may have a copy. 20,000 means that the count is incomplete." }
         retaining_fork_names: { type: array, items: { type: string }, description: "The first 1,000 forks that keep a version of the repository with such objects on disk, are not deleted, and that the token may list. Absent if there are none. The object search finds the forks with copies." }
+        retaining_deleted_forks: { type: array, items: { $ref: "#/components/schemas/RepositoryReference" }, description: The same for the restorable forks. }
+    RepositoryReference:
+      type: object
+      required: [name, id, deleted]
+      properties:
+        name: { type: string }
+        id: { type: string, description: "With this value of `X-Gitfleet-Repository-Id`, a purge finds exactly this repository." }
+        deleted: { type: boolean, description: "The repository is restorable, and its name may belong to another one by now." }
     ObjectSearchRequest:
       type: object
       additionalProperties: false
@@ -783,6 +791,7 @@ components:
       required: [holders, unsearched, next_cursor]
       properties:
         holders: { type: array, items: { type: string }, description: The names of the repositories that have at least one of the objects. }
+        holder_repos: { type: array, items: { $ref: "#/components/schemas/RepositoryReference" }, description: "The repositories behind those names. Absent if there are none." }
         unsearched: { type: array, items: { type: string }, description: "The names of the repositories that could not be searched, and so may have one." }
         next_cursor: { type: string, nullable: true }
     RestoreRequest:

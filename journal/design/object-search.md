@@ -50,7 +50,7 @@ So each shard also scans its records for forks whose parent is not live, if eith
 
 A fork that releases a purged, restored fork would leave no trace of the restore, so it first adds a marker to its pinned ancestors.
 The scan reads every record of the cluster, in parallel on the shards and as elastic work. It runs only for a repository that has
-collected something or was restored. An index of restored forks would avoid it, but needs a migration and was not built.
+collected something or was restored, and [a shard without restored forks skips it](../bugs/erasure-procedure-gaps.md). An index of restored forks would avoid it, but needs a migration and was not built.
 The parent link itself is not repaired, so `GET forks` still omits such a fork.
 
 ## Measurements

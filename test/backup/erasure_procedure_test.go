@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -89,4 +90,23 @@ func TestSearchObjects_omitsARepositoryThatIsPurgedDuringTheSearch(t *testing.T)
 	require.NoError(t, search.Wait())
 	require.Equal(t, []string{"team/base"}, result.Holders)
 	require.Empty(t, result.Unsearched)
+}
+
+func TestPrune_scansNoRecordsAgainInAClusterWithoutRestores(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 2), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit, _ := f.pushFile(tree, "team/base", inlineBytes), f.pushFile(tree, "team/base", inlineBytes)
+	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+	require.Zero(t, f.pruneNow("team/base").RetainingForks)
+	const metric = "gitfleet_shard_fork_scans_total"
+	require.Positive(t, f.SumMetric(metric))
+	testcluster.WaitUntil(t, func() error { // A new leader scans once more.
+		previousCount := f.SumMetric(metric)
+		f.pruneNow("team/base")
+		if count := f.SumMetric(metric) - previousCount; count > 0 {
+			return fmt.Errorf("the prune scanned %v shards, expected 0", count)
+		}
+		return nil
+	})
 }

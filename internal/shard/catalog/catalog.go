@@ -38,8 +38,10 @@ type Catalog struct {
 	remainingSteps int
 	// hasRevocations is false only if the revocation table is empty. It saves most requests a lookup.
 	hasRevocations bool
-	recovery       Recovery
-	observer       Observer
+	// restoredForkIndex is the result of GetRestoredForkIndex.
+	restoredForkIndex uint64
+	recovery          Recovery
+	observer          Observer
 }
 
 // Observer is told, during Apply, of changes that need work outside the state machine.
@@ -86,7 +88,7 @@ func New(store Store, applied uint64, observer Observer) *Catalog {
 	if c.attempts = getRow[attemptLog](&c.overlay, attemptLogKey); c.attempts == nil {
 		c.attempts = new(attemptLog)
 	}
-	c.recovery = c.loadRecovery()
+	c.recovery, c.restoredForkIndex = c.loadRecovery(), applied
 	_, revocation := findFirstRow[numberRow](&c.overlay, revocationTable, "")
 	c.hasRevocations, c.hasRetiredIndex = revocation != nil, getRow[numberRow](&c.overlay, retiredIndexKey) != nil
 	return c
@@ -256,5 +258,6 @@ func IsReleased(repository *model.Repository) bool {
 }
 
 func (c *Catalog) putRepository(repository *model.Repository) {
+	c.trackRestoredFork(repository)
 	c.putRow(makeRepoKey(repositoryTable, repository.State.ID), repository)
 }

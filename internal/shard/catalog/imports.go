@@ -88,6 +88,7 @@ func (c *Catalog) applyImport(command *Import, now int64) error {
 		c.releaseImports(command.ID.Key, now)
 	}
 	if command.Create != nil {
+		c.trackRestoredFork(command.Create)
 		c.insertRow(makeRepoKey(repositoryTable, id), command.Create)
 	}
 	if command.Effect != nil {

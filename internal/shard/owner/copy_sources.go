@@ -50,8 +50,8 @@ func (l leader) walkPins(fork model.RepoID, released []model.RepoID) (pins pinGr
 		}
 		pins[key] = state.PinnedSeqs
 		isRestoredFork := state.Phase == model.Deleted && state.CreatedAt == 0 && len(state.PinnedRepos) > 0
-		if isRestoredFork || isUnknownAncestorID(key.Parent) { // Its own ancestors may be unknown.
-			unknown := catalog.PinClaim{Key: catalog.PinKey{Parent: getUnknownAncestorID(fork.Shard()), Fork: fork}}
+		if isRestoredFork || catalog.IsUnknownAncestorID(key.Parent) { // Its own ancestors may be unknown.
+			unknown := catalog.PinClaim{Key: catalog.PinKey{Parent: catalog.GetUnknownAncestorID(fork.Shard()), Fork: fork}}
 			if _, err := l.propose(&catalog.Command{RecordPins: []catalog.PinClaim{unknown}}); err != nil {
 				return nil, nil, err
 			}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
 )
 
 func TestRetainingCall_countsAForkUnlessItsRecordProvesItClean(t *testing.T) {
@@ -42,7 +43,7 @@ func TestIsUnlinked_excludesOnlyAnotherRootOrAnIntactChainOfPins(t *testing.T) {
 		"restored without its parent": {model.Repository{ParentID: purged, RootID: root, Origin: origin}, false, true},
 		"unknown root":                {model.Repository{ParentID: purged, Origin: origin}, false, true},
 		"restored ancestor":           {model.Repository{ParentID: purged, RootID: root}, true, true},
-		"released a restored fork":    {model.Repository{ParentID: purged, RootID: root, PinnedAncestors: []model.RepoID{getUnknownAncestorID(2)}}, false, true},
+		"released a restored fork":    {model.Repository{ParentID: purged, RootID: root, PinnedAncestors: []model.RepoID{catalog.GetUnknownAncestorID(2)}}, false, true},
 		"another root":                {model.Repository{ParentID: purged, RootID: otherRoot, Origin: origin}, true, false},
 		"live parent":                 {model.Repository{ParentID: live, RootID: root, Origin: origin}, true, false},
 		"no restore":                  {model.Repository{ParentID: purged, RootID: root}, false, false},
@@ -50,5 +51,22 @@ func TestIsUnlinked_excludesOnlyAnotherRootOrAnIntactChainOfPins(t *testing.T) {
 		isUnlinked, err := leader{}.isUnlinked(t.Context(), &test.fork, &unlinkedCall{RootID: root, IsRestored: test.isRestored}, parentPhases)
 		require.NoError(t, err)
 		require.Equal(t, test.expected, isUnlinked, name)
+	}
+}
+
+func TestScanUnlinkedForks_findsAForkThatWasMarkedAfterAnEmptyScan(t *testing.T) {
+	t.Parallel()
+	l := newTestCluster(t, []model.NodeID{1}).startNode(1).waitForLeader(1)
+	fork := addRecord(t, l, model.Repository{ParentID: addRecord(t, l, model.Repository{})})
+	scanForks := func() []model.RepoID {
+		response, err := l.scanUnlinkedForks(t.Context(), &unlinkedCall{Shard: 1})
+		require.NoError(t, err)
+		return response.Children
+	}
+	require.Empty(t, scanForks())
+	marker := catalog.PinClaim{Key: catalog.PinKey{Parent: catalog.GetUnknownAncestorID(1), Fork: fork}}
+	requireCommand(t, l, catalog.Command{RecordPins: []catalog.PinClaim{marker}})
+	for range 2 {
+		require.Equal(t, []model.RepoID{fork}, scanForks())
 	}
 }

@@ -30,6 +30,8 @@ type shard struct {
 	pins        pinBatcher
 	outbox      atomic.Pointer[outbox]
 	streams     eventStreams
+	// emptyScan is the scanPosition at which the shard last had no restored fork.
+	emptyScan   atomic.Value
 	updatePins  pinBatcher
 	unpinSlots  *semaphore.Weighted
 	compactions singleflight.Group

@@ -2,7 +2,6 @@ package owner
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -22,14 +21,8 @@ import (
 // scannedRecordCost estimates the CPU time of decoding a record.
 const scannedRecordCost = 2 * time.Microsecond
 
-// getUnknownAncestorID returns the id that a fork in shard adds to its PinnedAncestors before it releases a restored
-// fork, which may have been unlinked. No repository has that id.
-func getUnknownAncestorID(shard model.ShardID) (id model.RepoID) {
-	binary.BigEndian.PutUint32(id[:], uint32(shard))
-	return id
-}
-
-func isUnknownAncestorID(id model.RepoID) bool { return id == getUnknownAncestorID(id.Shard()) }
+// scanPosition names the unlinked forks that a shard can have: each new one changes it.
+type scanPosition struct{ term, restoredForkIndex uint64 }
 
 // listUnlinkedForks asks every shard for the records that may descend from repository without a pin that shows it.
 func (l leader) listUnlinkedForks(ctx context.Context, repository *model.Repository) (forks []model.RepoID, err error) {
@@ -52,12 +45,22 @@ func (l leader) listUnlinkedForks(ctx context.Context, repository *model.Reposit
 	return slices.DeleteFunc(forks, func(id model.RepoID) bool { return slices.Contains(ancestors, id) }), err
 }
 
-// scanUnlinkedForks implements scanUnlinkedMethod.
+// scanUnlinkedForks implements scanUnlinkedMethod. A shard without restored forks reads its records once in a term,
+// unless the repository of call was restored.
 func (l leader) scanUnlinkedForks(ctx context.Context, call *unlinkedCall) (*retainingResponse, error) {
-	if err := l.viewConfirmedCatalog(ctx, func(*catalog.Catalog) error { return nil }); err != nil {
+	position := scanPosition{term: l.term}
+	if err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		position.restoredForkIndex = c.GetRestoredForkIndex()
+		return nil
+	}); err != nil {
 		return nil, err
 	}
 	response, parentPhases := new(retainingResponse), map[model.RepoID]model.Phase{}
+	if !call.IsRestored && l.shard.emptyScan.Load() == position {
+		return response, nil
+	}
+	unlinkedScanCounter.Inc()
+	hasRestoredFork := false
 	for afterID := (model.RepoID{}); len(response.Children) < maxRetainingForks; {
 		page, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) (page []*model.Repository) {
 			for record := range c.ListByID(afterID) {
@@ -71,6 +74,7 @@ func (l leader) scanUnlinkedForks(ctx context.Context, call *unlinkedCall) (*ret
 			return nil, err
 		}
 		for _, record := range page {
+			hasRestoredFork = hasRestoredFork || catalog.IsRestoredFork(record)
 			if isUnlinked, err := l.isUnlinked(ctx, record, call, parentPhases); err != nil {
 				return nil, err
 			} else if afterID = record.State.ID; isUnlinked {
@@ -78,6 +82,9 @@ func (l leader) scanUnlinkedForks(ctx context.Context, call *unlinkedCall) (*ret
 			}
 		}
 		if len(page) < usagePageSize {
+			if !hasRestoredFork {
+				l.shard.emptyScan.Store(position)
+			}
 			break
 		}
 		key := scheduler.NewKey(call.Namespace + "/")
@@ -93,7 +100,7 @@ func (l leader) isUnlinked(ctx context.Context, record *model.Repository, call *
 	switch {
 	case record.ParentID.IsZero() || !record.RootID.IsZero() && record.RootID != call.RootID:
 		return false, nil
-	case slices.ContainsFunc(record.PinnedAncestors, isUnknownAncestorID):
+	case slices.ContainsFunc(record.PinnedAncestors, catalog.IsUnknownAncestorID):
 		return true, nil
 	case record.Origin == nil && !call.IsRestored:
 		return false, nil
