@@ -195,6 +195,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A commit body of empty changes killed workers](bugs/empty-changes-expand.md)
 - [An empty field lifted a restriction](bugs/empty-restrictions.md)
 - [Stopping a dropped history with the map's epoch record: undone](bugs/epoch-record-admits-stale-disk.md)
+- [The erasure procedure failed in a busy namespace](bugs/erasure-procedure-gaps.md)
 - [At the connection limit, requests lost their connection instead of getting 429](bugs/evicted-connections.md)
 - [The copy of an applied push got 429 at the connection limit](bugs/evicted-push-copy.md)
 - [Feeds, renames and conflicts merged names that are not UTF-8](bugs/exact-names-in-responses.md)
@@ -206,6 +207,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A node that could not store extents gave its shards to a full disk](bugs/failing-extent-store-yields-to-full-disk.md)
 - [Lagging replicas reported databases of released repositories as damaged](bugs/false-report-of-damaged-database.md)
 - [A clean restart logged that the disk had lost acknowledged entries](bugs/false-report-of-lost-entries.md)
+- [A node that started with a fast clock refused valid tokens](bugs/fast-clock-at-start-ends-overlap.md)
 - [A leader with a faulty network demoted a healthy voter](bugs/faulty-leader-demotes-voter.md)
 - [The feed of a restored repository could not start at 0](bugs/feed-after-restore.md)
 - [An open feed lost the last updates before a deletion](bugs/feed-before-deletion.md)
@@ -426,6 +428,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Two flipped bits passed verification and stopped checkpoints](bugs/unverified-database-bits.md)
 - [A checkpoint built on damaged rows](bugs/unverified-key-columns.md)
 - [A node that could not store extents stayed leader](bugs/unwritable-extent-directory.md)
+- [Two deadlines ended by the later of two clocks](bugs/upper-bound-ends-deadlines.md)
 - [Git with `http.userAgent` resent a push through the shipped haproxy](bugs/user-agent-resends-push.md)
 - [A directory with 300,000 subdirectories could not be cloned](bugs/wide-directory.md)
 - [A write token multiplies its quota by forking](bugs/write-token-multiplies-quota.md)
