@@ -87,3 +87,7 @@ Six nodes, 96 forks with a parent each, and 24 leaderless shards for 45 s: of th
 - I let a node trust a peer without data. Such a peer can have copied the other cluster's records, which would have banned the survivor.
 - I repeated the order to a leaderless shard at each poll. Each order ended the running election, so a survivor that was last in the
   order of preference never became leader: 3 of 32 tests timed out. A shard now gets one order in 5 s.
+- I took a leader for proof that its shard works. If it had proposed the demotion of a survivor before the third voter was lost, it kept its
+  quorum, committed nothing and refused the order for ever. A leader now exempts the lost voters, as in a forced removal.
+- I expected the end of the lease to free every fork. After a full outage, 22 of 22 were still blocked: no cache had their layers, and the
+  parent's replicas applied nothing while they awaited a report. Such a replica now applies the entries that its own log marks as committed.

@@ -265,3 +265,19 @@ func TestPushToAFork_needsNoLeaderOfItsParentsShard(t *testing.T) {
 	require.Error(t, d.gateway.TryCall(http.MethodGet, "/v1/repos/"+parent, nil, nil))
 	d.pushCommit(fork, 100)
 }
+
+// After the outage, no node has cached what the fork inherits, and the parent's replicas await a report of the lost node.
+func TestPushToAFork_needsNoLeaderOfItsParentsShardAfterAFullOutage(t *testing.T) {
+	d := startDataLoss(t)
+	parent := d.createRepository("parent", d.rolledBackShard)
+	d.pushCommit(parent, 100)
+	fork := d.forkRepository(parent, "fork", d.intactShard)
+	forkReplicas := d.gateway.GetPlacement(fork).Replicas
+	lost := d.lost[slices.IndexFunc(d.lost, func(node *testcluster.Node) bool { return !slices.Contains(forkReplicas, node.ID) })]
+	d.createRepository("later", d.rolledBackShard)
+	d.KillAll()
+	startNodes(slices.DeleteFunc(slices.Clone(d.Nodes), func(node *testcluster.Node) bool { return node == lost })...)
+	d.gateway.WaitUntilReady()
+	d.verifyClone(fork, d.pushCommit(fork, 100))
+	require.Positive(t, d.gateway.GetStatus().LeaderlessShards)
+}

@@ -18,7 +18,7 @@ import (
 const (
 	// recoveryTimeout bounds the wait for the leaders of the shards. The command can be repeated.
 	recoveryTimeout = 20 * time.Second
-	// orderInterval separates the orders to one shard, because each ends a running election.
+	// orderInterval separates the orders to one replica, because each ends a running election.
 	orderInterval = 5 * time.Second
 )
 
@@ -61,11 +61,17 @@ func (v *survey) checkLost(name string) error {
 	return nil
 }
 
+// hasWorkingLeader is false until the leader has demoted a lost voter, for which a change of voters could wait for ever.
+func (v *survey) hasWorkingLeader(shard *plan.Shard) bool {
+	leader := findLeader(v.replicas[shard.ID])
+	return leader != nil && !slices.ContainsFunc(v.lost, func(node model.NodeID) bool { return !v.responded[node] && leader.isOnlyLaggingVoter(node) })
+}
+
 // listLeaderlessShards returns those of which a running holder has data, and the others.
 func (v *survey) listLeaderlessShards() (recoverable, lost []model.ShardID) {
 	for _, shard := range v.view.Shards {
 		switch {
-		case findLeader(v.replicas[shard.ID]) != nil:
+		case v.hasWorkingLeader(&shard):
 		case slices.ContainsFunc(v.listRunningHolders(shard.ID), hasData):
 			recoverable = append(recoverable, shard.ID)
 		default:
@@ -84,7 +90,7 @@ func (v *survey) listRunningHolders(shard model.ShardID) []replicaState {
 func (s *Service) recoverShards(ctx context.Context, first *survey) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	epoch, orderTimes := s.prepareEpoch(ctx, s.getMap().Map), map[model.ShardID]time.Time{}
+	epoch, orderTimes := s.prepareEpoch(ctx, s.getMap().Map), new(sync.Map)
 	return retryTransientErrors(ctx, func(ctx context.Context) error {
 		surveyed := s.repeatSurvey(ctx, first)
 		if err := s.checkSurvivors(surveyed); err != nil {
@@ -95,10 +101,7 @@ func (s *Service) recoverShards(ctx context.Context, first *survey) error {
 			return err
 		}
 		if len(leaderless) > 0 {
-			due := slices.DeleteFunc(slices.Clone(leaderless), func(shard model.ShardID) bool { return time.Since(orderTimes[shard]) < orderInterval })
-			for _, shard := range s.forceReplicas(ctx, surveyed, due) {
-				orderTimes[shard] = time.Now()
-			}
+			s.forceReplicas(ctx, surveyed, leaderless, orderTimes)
 			return status.Errorf(status.OutcomeUnknown, "%s have no leader yet; repeat the command", describeShards(leaderless))
 		}
 		if surveyed.recoveryIDs[model.SystemShard] != "" {
@@ -111,9 +114,13 @@ func (s *Service) recoverShards(ctx context.Context, first *survey) error {
 	})
 }
 
-// forceReplicas returns those of shards whose running holders have all accepted the order.
-func (s *Service) forceReplicas(ctx context.Context, surveyed *survey, shards []model.ShardID) []model.ShardID {
-	var failedShards sync.Map
+type replicaID struct {
+	shard model.ShardID
+	node  model.NodeID
+}
+
+// forceReplicas orders the running holders of shards to recover. orderTimes maps a replicaID to when it last accepted that.
+func (s *Service) forceReplicas(ctx context.Context, surveyed *survey, shards []model.ShardID, orderTimes *sync.Map) {
 	var calls errgroup.Group
 	calls.SetLimit(clientConcurrency)
 	for _, shard := range shards {
@@ -122,10 +129,13 @@ func (s *Service) forceReplicas(ctx context.Context, surveyed *survey, shards []
 			order.Survivors = append(order.Survivors, replica.Node)
 		}
 		for _, node := range order.Survivors {
+			if orderTime, found := orderTimes.Load(replicaID{shard, node}); found && time.Since(orderTime.(time.Time)) < orderInterval {
+				continue
+			}
 			calls.Go(func() error {
 				_, err := forceRecoverMethod.Call(ctx, s.Network.Peer(node), order)
-				if err != nil {
-					failedShards.Store(shard, nil)
+				if err == nil {
+					orderTimes.Store(replicaID{shard, node}, time.Now())
 				}
 				return err
 			})
@@ -134,21 +144,20 @@ func (s *Service) forceReplicas(ctx context.Context, surveyed *survey, shards []
 	if err := calls.Wait(); err != nil {
 		slog.Debug("a replica has not accepted a forced recovery yet", "error", err)
 	}
-	return slices.DeleteFunc(shards, func(shard model.ShardID) bool {
-		_, hasFailed := failedShards.Load(shard)
-		return hasFailed
-	})
 }
 
+// handleForceRecover fails until the replica has itself noticed that its leader or quorum is lost, so that the order is repeated.
 func (s *Service) handleForceRecover(_ context.Context, request *forceRequest) (*empty, error) {
 	if err := s.checkAnnounced(request.RecoveryID, request.Shard); err != nil {
 		return nil, err
 	}
-	// A replica ignores the order until it has itself noticed that its leader or quorum is lost.
+	if err := s.Host.ForceRecover(request.Shard, request.Survivors...); err != nil {
+		return nil, err
+	}
 	if group := s.Host.GetGroup(request.Shard); group != nil && group.GetStatus().Leader != 0 {
 		return nil, status.Errorf(status.Unavailable, "node %s still has a leader of shard %d", s.Identity.Name, request.Shard)
 	}
-	return &empty{}, s.Host.ForceRecover(request.Shard, request.Survivors...)
+	return &empty{}, nil
 }
 
 // acceptExtentLosses marks the extents that no running replica holds as lost, so that their shards get new replicas again.

@@ -346,3 +346,24 @@ func TestForceRecover_awaitsEverySurvivorWithoutATimeout(t *testing.T) {
 	g.runTicks(2*longTicks, slow, lagging)
 	require.Equal(t, []string{"kept"}, lagging.values)
 }
+
+// The demotion of the returned voter needs the lost one to store it, and the leader keeps its quorum meanwhile.
+func TestForceRecover_endsADemotionThatAwaitsTheLostVoter(t *testing.T) {
+	g, leader, lost, returned := startThreeVoters(t)
+	g.blockLinks(returned, leader, lost)
+	g.blockLinks(lost, leader)
+	demotion := &testOutcome{t: t}
+	leader.proposeMembershipChange(AddLearner, returned.id, demotion)
+	g.runUntilIdle()
+	g.unblockLinks()
+	g.blockLinks(lost, leader, returned)
+	g.runTicks(longTicks, leader, returned)
+	require.NotNil(t, leader.leadership)
+	demotion.requirePending("the lost voter has not stored it")
+	for range 3 {
+		leader.ForceRecover(leader.id, returned.id)
+		returned.ForceRecover(leader.id, returned.id)
+		g.runTicks(longTicks, leader, returned)
+	}
+	leader.proposeValue("after").requireSuccess()
+}

@@ -70,6 +70,7 @@ func (r *Replica) canVoteFor(last entryID) bool {
 func (r *Replica) tickRecovery() {
 	if r.isAwaitingReports() && !r.isRewriting() {
 		r.evaluateReports()
+		r.applyStoredCommits()
 	}
 	switch {
 	case r.recovery == nil:
@@ -83,6 +84,20 @@ func (r *Replica) tickRecovery() {
 			r.requestReports(isDue)
 		}
 	}
+}
+
+// applyStoredCommits lets a replica that keeps waiting for reports apply what its own log marks as committed.
+// Forks in other shards can then read the immutable layers that they inherit from it. The Raft node gets no
+// message and no tick, so its only output is those entries.
+func (r *Replica) applyStoredCommits() {
+	if !r.isAwaitingReports() || r.node.now-r.recovery.startTick < peerTimeoutTicks || r.snapshot.isInstalling ||
+		!r.log.isDurable() || r.applied < r.dispatched.Index || r.dispatched.Index >= r.log.commit {
+		return
+	}
+	r.raft = newRawNode(r)
+	r.markStepped()
+	r.processReady()
+	r.stopRaft()
 }
 
 func (r *Replica) requestReports(isRefresh bool) {
@@ -230,6 +245,12 @@ func (r *Replica) getHighestReportedTerm() uint64 {
 // ForceRecover makes a replica without a leader proceed with survivors, all of which must report, and without the other
 // voters. Entries that only those hold are lost, so their disks must be banned. It is called on every surviving replica.
 func (r *Replica) ForceRecover(survivors ...model.NodeID) {
+	// A leader can keep its quorum and commit nothing, because a pending demotion needs a lost voter.
+	for _, voter := range r.dispatched.Voters {
+		if r.leadership != nil && !slices.Contains(survivors, voter) {
+			r.ExemptVoter(voter)
+		}
+	}
 	if r.processReady(); r.leader == 0 && !r.isClosed && (!r.isAwaitingReports() || !r.recovery.isForced) {
 		r.startRecovery()
 		r.recovery.isForced = true

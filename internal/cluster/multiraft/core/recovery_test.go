@@ -343,3 +343,17 @@ func TestForceRecover_electsALeaderIfOnlyTheRestartedVoterOfAMajorityIsForced(t 
 	require.NotZero(t, model.GetRecoveryEpoch(running.log.term))
 	running.proposeValue("after").requireSuccess()
 }
+
+func TestRecovery_appliesStoredCommitsWhileItAwaitsAReport(t *testing.T) {
+	g, lost, restarted, third := startThreeVoters(t)
+	for _, value := range []string{"first", "second"} { // The record of an entry has the commit index of the previous one.
+		lost.proposeValue(value).requireSuccess()
+	}
+	g.blockLinks(lost, restarted, third)
+	lost.proposeValue("uncommitted")
+	restarted.restartWithDisk(restarted.copyDisk())
+	g.runTicks(longTicks, restarted, third)
+	require.True(t, restarted.isAwaitingReports())
+	require.Nil(t, restarted.raft)
+	require.Equal(t, []string{"first"}, restarted.values)
+}
