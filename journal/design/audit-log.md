@@ -47,4 +47,15 @@ The price is that a read needs every shard, and that a follower of a busy namesp
 
 ## Measurements
 
-Not measured yet.
+Three nodes and the generator shared four CPUs of a busy machine. The old and the new binary, which differ only by this change, ran alternately.
+
+| Server CPU time | Pending files | Stored records | Stored, and followed once a second |
+|---|---|---|---|
+| One fork and its deletion, at 556 a second for 20 s in one namespace, 48 shards (ms) | 2.46, 1.93, 2.18 | 1.77, 1.81, 1.89 | 1.78, 1.85, 1.90 |
+| One operation of `bench session --rate 2000 --sessions 200 --commits 50 --files 300 --duration 12s` (µs) | 822, 810, 807 | 757, 868, 817 | |
+
+The catalog row costs less than the file did. In the main job, where one operation in a hundred has a record, the difference is within the noise.
+Each follower received all 22,241 records. Reading them afterwards, in pages of 1,000, took 0.28, 0.29 and 0.40 s.
+
+Not measured: the catalog after 72 hours at that rate, and a follower with thousands of shards. The size of a record is computed from its fields.
+At the main job's peak, 72 hours are 72 GB before compression and replication, spread over all shards.

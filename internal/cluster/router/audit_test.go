@@ -38,7 +38,7 @@ func TestReadSealedAuditPage_returnsEachRecordOnceWhileShardsAddRecords(t *testi
 		addRecords := func(count int) {
 			for range count {
 				index := min(random.IntN(2*len(shards)), len(shards)-1) // The last shard has most records.
-				shards[index].seal += 1 + random.Uint64N(5)
+				shards[index].seal += 1 + random.Uint64N(uint64(5*(len(shards)-index)*(len(shards)-index)))
 				position := model.AuditPosition{Sequence: shards[index].seal, Shard: model.ShardID(index + 1)}
 				shards[index].positions, stored = append(shards[index].positions, position), append(stored, position)
 			}
@@ -65,9 +65,8 @@ func TestReadSealedAuditPage_returnsEachRecordOnceWhileShardsAddRecords(t *testi
 			for _, entry := range page.Entries {
 				returned, call.After = append(returned, entry.Position), entry.Position
 			}
-			if !page.HasMore {
-				require.Subset(t, returned, stored[:storedCount], "seed %d: the last page lacks an earlier record", seed)
-			}
+			isUnread := func(position model.AuditPosition) bool { return position.Compare(call.After) > 0 }
+			require.True(t, page.HasMore || !slices.ContainsFunc(stored[:storedCount], isUnread), "seed %d: the last page lacks an earlier record", seed)
 		}
 		slices.SortFunc(stored, model.AuditPosition.Compare)
 		require.Equal(t, stored, returned, "seed %d", seed)
