@@ -42,6 +42,7 @@ func (h *harness) stopSolePackHolder() {
 	stopped.Kill()
 	restorePacks()
 	h.waitForThreeVoters(stopped)
+	h.removeNode(stopped, lagging, false) // No shard reopens while a member is down. A plain removal gives no pack up.
 
 	restarted := h.listMembersExcept(stopped, lost)
 	killNodes(append(restarted, lost)...)
