@@ -74,7 +74,7 @@ func (s *session) commitOverREST() {
 func (s *session) describeCommit(expected *commit) api.CommitRequest {
 	file, _ := s.commits.findObject(expected.blob)
 	return api.CommitRequest{
-		ExpectedParent: expected.parent.id.String(), Message: commitMessage,
+		Branch: history.RefNames[mainRef], ExpectedParent: expected.parent.id.String(), Message: commitMessage,
 		Author:  api.Signature{Name: authorName, Email: authorEmail, Time: time.Unix(expected.getUnixTime(), 0).UTC()},
 		Changes: []api.FileChange{{Path: fmt.Sprint("file-", slices.Index(expected.files[:], expected.blob)), ContentBase64: file.Content}},
 	}
