@@ -11,9 +11,9 @@
   1. If a replica has a verified file, its digest decides. That needs no hashing.
   2. Otherwise the candidates are the different files of the replicas. A pack must match an index: every entry's header, and the hash of every whole object.
   3. An inline index is part of the record. An index file must hold a commit or tag that a ref names, or that a later verified pack depends on.
-  4. If no pack matches, the node's other unverified files of that size join the candidates. That repairs a single node, and a swap on every replica.
+  4. If no pack matches, the node's other unverified files of that size join the candidates, and so do those that the task has [replaced](../bugs/migration-discarded-last-copy.md). That repairs a single node, and a swap on every replica.
   5. Exactly one combination must remain. Otherwise nothing changes, the node logs a warning, and it tries again at growing intervals of up to an hour.
-- **Resumption:** the format of each file is the progress. Format 2 becomes 3 by a change of one byte. Format 1 is rewritten and renamed, because a power loss could tear an appended id, and the file may be the only copy.
+- **Resumption:** the format of each file is the progress. A pack of format 2 becomes 3 by a change of one byte. An index, which workers map, or a file of format 1 is rewritten and renamed, because a power loss could tear an appended id, and the file may be the only copy.
 
 | Rejected | Why |
 |---|---|

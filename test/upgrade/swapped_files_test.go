@@ -3,6 +3,7 @@ package upgrade
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -216,4 +217,50 @@ func (d *dataSet) waitForVerifiedFiles() {
 		}
 		return nil
 	})
+}
+
+// Each file names the extent that it is stored as, so moving one to its proper name would make it look damaged.
+func TestMigration_repairsSwappedFilesThatThePreviousReleaseIdentifiedOnEveryNode(t *testing.T) {
+	t.Parallel()
+	d := startRelease(t, testcluster.Version3Release, testcluster.Options{ShardCount: 1})
+	twins := writeTwins(d)
+	expected := twins.readContents(t, d.node)
+	for _, node := range d.cluster.Nodes {
+		twins.swap(t, node, 0)
+	}
+	d.restartWithExecutable(testcluster.GetReleasedExecutable(t, testcluster.PreviousRelease), d.cluster.Nodes...)
+	d.waitForVersion(model.ClusterVersion4)
+	for _, node := range d.cluster.Nodes {
+		emptyNode(d.cluster, node)
+	}
+	restartWithCurrentBinary(d)
+	requireRepair(d, expected)
+}
+
+// A worker exits if an index that it has mapped is modified.
+func TestMigration_endsNoWorkerThatHasMappedAnIndex(t *testing.T) {
+	t.Parallel()
+	const fileCount = 3000 // Their index is not inline.
+	d, owner := startSingleShardCluster(t, testcluster.PreviousRelease)
+	target := d.createRepository("team/app", "sha1")
+	for index := range fileCount {
+		content := testcluster.GenerateBytes(uint64(index), 2*largePushBytes/fileCount)
+		require.NoError(t, os.WriteFile(filepath.Join(target.Directory, fmt.Sprint("file-", index)), content, 0o600))
+	}
+	target.RunGit("add", ".")
+	d.pushCommit(target, smallPushBytes)
+	require.Len(t, owner.ListFiles("blobs/1"), 2)
+	last := d.listOtherNodes(owner)[0]
+	d.restartWithExecutable(testcluster.GetExecutable(t), d.listOtherNodes(last)...)
+	readFileThroughIndex := func(name string) {
+		require.Equal(t, http.StatusOK, owner.Send(http.MethodGet, "/v1/repos/team/app/raw?path="+name, nil).StatusCode)
+	}
+	readFileThroughIndex("file-1")
+
+	installCurrentBinary(last, testcluster.GetExecutable(t))
+	last.Restart()
+	d.waitForVersion(model.SupportedClusterVersion)
+	d.waitForVerifiedFiles()
+	readFileThroughIndex("file-2")
+	require.NotRegexp(t, "worker exit", string(readFile(t, owner.LogPath)))
 }

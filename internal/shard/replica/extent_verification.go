@@ -148,7 +148,7 @@ func (s *Store) adoptVerifiedCopy(ctx context.Context, extent model.Extent) bool
 		return false
 	}
 	defer candidates.Close()
-	return candidates.IsVerified && candidates.Accept(candidates.Files[0]) == nil
+	return candidates.IsVerified && acceptCandidate(candidates, candidates.Files[0]) == nil
 }
 
 // loadVersion is ExportLayer for a snapshot whose effect id is unknown.

@@ -74,11 +74,21 @@ func verifyPackFiles(ctx context.Context, store *filestore.Store, version *layer
 		return fmt.Errorf("%d different combinations of the replicas' files fit the pack record, expected 1", len(matches))
 	}
 	if indexes != nil {
-		if err := indexes.Accept(matches[0].indexFile); err != nil {
+		if err := acceptCandidate(indexes, matches[0].indexFile); err != nil {
 			return err
 		}
 	}
-	return packs.Accept(matches[0].packFile)
+	return acceptCandidate(packs, matches[0].packFile)
+}
+
+// acceptCandidate calls candidates.Accept. Workers map indexes, but never a pack.
+func acceptCandidate(candidates *filestore.Candidates, chosen *filestore.Candidate) error {
+	header := make([]byte, pack.HeaderSize)
+	if _, err := chosen.ReadAt(header, 0); err != nil {
+		return err
+	}
+	_, headerErr := pack.ParseHeader(header)
+	return candidates.Accept(chosen, headerErr != nil)
 }
 
 // matchCandidates fails if a file is unreadable, because that one might have matched. indexes is nil for an inline index.

@@ -7,11 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
@@ -33,9 +29,8 @@ type Candidate struct {
 	store *Store
 	// ctx bounds the waits of ReadAt.
 	ctx context.Context
-	// storedAs is the extent under whose name this node stores the file. It is zero for a download.
-	storedAs model.ExtentID
-	// isMisplaced is set if storedAs is another extent.
+	// isCurrent is set for the file that this node stores as the extent.
+	isCurrent   bool
 	isMisplaced bool
 	readErr     error
 }
@@ -82,7 +77,7 @@ func (s *Store) OpenCandidates(ctx context.Context, extent model.Extent) (*Candi
 	if err != nil {
 		return nil, err
 	}
-	local := &Candidate{File: file, store: s, ctx: ctx, storedAs: extent.ID}
+	local := &Candidate{File: file, store: s, ctx: ctx, isCurrent: true}
 	c := &Candidates{Files: []*Candidate{local}, IsVerified: file.IsVerified(), store: s, extent: extent}
 	for _, node := range s.ListOtherReplicas(extent.ID, 0) {
 		if c.IsVerified {
@@ -142,14 +137,20 @@ func (c *Candidates) addDownload(ctx context.Context, node model.NodeID, expecte
 	return nil
 }
 
-// AddMisplaced adds this node's other unverified files of the extent's size. If every replica has
-// the wrong file, the right one has the name of another extent.
+// AddMisplaced adds this node's other unverified files of the extent's size, and the displaced ones.
+// If every replica has the wrong file, the right one has or had the name of another extent.
 func (c *Candidates) AddMisplaced(ctx context.Context) {
+	if c.IsVerified {
+		return
+	}
+	paths := c.store.listDisplaced()[c.extent.Size]
 	for id, size := range c.store.ListUnverified() {
-		if c.IsVerified || size != c.extent.Size {
-			continue
+		if size == c.extent.Size {
+			paths = append(paths, c.store.getPath(id))
 		}
-		file, err := chunkfile.Open(c.store.getPath(id), nil)
+	}
+	for _, path := range paths {
+		file, err := chunkfile.Open(path, nil)
 		if err != nil {
 			continue
 		}
@@ -157,15 +158,16 @@ func (c *Candidates) AddMisplaced(ctx context.Context) {
 			file.Release()
 			continue
 		}
-		c.Files = append(c.Files, &Candidate{File: file, store: c.store, ctx: ctx, storedAs: id, isMisplaced: true})
+		c.Files = append(c.Files, &Candidate{File: file, store: c.store, ctx: ctx, isMisplaced: true})
 	}
 }
 
 // Accept durably makes chosen, which is one of Files, the verified local file of the extent.
-// After a crash, the extent has its earlier content or that of chosen.
-func (c *Candidates) Accept(chosen *Candidate) error {
+// After a crash, the extent has its earlier content or that of chosen. With mayBeMapped it never
+// writes to the existing file, because a worker exits if a file that it has mapped is modified.
+func (c *Candidates) Accept(chosen *Candidate, mayBeMapped bool) error {
 	s, id := c.store, c.extent.ID
-	if chosen.storedAs == id && chosen.HasID(id) {
+	if chosen.isCurrent && chosen.HasID(id) && !mayBeMapped {
 		if err := chosen.MarkVerified(id); err != nil {
 			return err
 		}
@@ -174,9 +176,6 @@ func (c *Candidates) Accept(chosen *Candidate) error {
 		}
 		s.recordVerification(id, chosen.Size(), true)
 		return nil
-	}
-	if chosen.storedAs != id {
-		slog.Warn("replacing an extent file that has the content of another extent", "extent", id)
 	}
 	// The file is rewritten, because a power loss could leave a part of an appended id.
 	writer, err := chunkfile.NewWriter(s.GetTemporaryDirectory(), chunkfile.DurableDirtyBytes)
@@ -190,9 +189,9 @@ func (c *Candidates) Accept(chosen *Candidate) error {
 	if err := writer.Finish(); err != nil {
 		return err
 	}
-	if chosen.isMisplaced {
-		// The file under id may be the last copy of the other extent.
-		if err := s.exchangeFiles(id, chosen.storedAs); err != nil {
+	if !chosen.isCurrent {
+		slog.Warn("replacing an extent file that has the content of another extent", "extent", id.String())
+		if err := s.keepDisplaced(c.extent); err != nil {
 			return err
 		}
 	}
@@ -205,16 +204,6 @@ func (c *Candidates) Close() {
 	for _, file := range c.Files {
 		file.Release()
 	}
-}
-
-// exchangeFiles swaps the files of two extents atomically and durably.
-func (s *Store) exchangeFiles(first, second model.ExtentID) error {
-	s.namespace.RLock()
-	defer s.namespace.RUnlock()
-	if err := unix.Renameat2(unix.AT_FDCWD, s.getPath(first), unix.AT_FDCWD, s.getPath(second), unix.RENAME_EXCHANGE); err != nil {
-		return os.NewSyscallError("renameat2", err)
-	}
-	return syncPaths(filepath.Dir(s.getPath(first)), filepath.Dir(s.getPath(second)))
 }
 
 // equalsVerifiedFile reports whether node has a verified file of id with the content of the file at path.

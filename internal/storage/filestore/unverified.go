@@ -67,12 +67,12 @@ func (s *Store) ListUnverified() map[model.ExtentID]int64 {
 	return maps.Clone(s.unverified)
 }
 
-// WaitForUnverified returns true when there may be an unverified file, and false when ctx ends.
+// WaitForUnverified removes the displaced files that no unverified one can need, so it must follow
+// ScanUnverified. It returns true when there may be an unverified file, and false when ctx ends.
 func (s *Store) WaitForUnverified(ctx context.Context) bool {
-	s.mutex.Lock()
-	count := len(s.unverified)
-	s.mutex.Unlock()
-	return count > 0 || s.unverifiedSignal.Wait(ctx)
+	unverified := s.ListUnverified()
+	s.removeDisplaced(unverified)
+	return len(unverified) > 0 || s.unverifiedSignal.Wait(ctx)
 }
 
 // OpenVerified fails unless the local file of id is verified. The caller releases it.
