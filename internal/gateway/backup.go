@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -132,9 +133,9 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 	}
 	c.input = map[string]string{"name": published.Name, "id": request.Import.Repo.String(), "source_id": published.Origin.Source.Repo.String()}
 	request.Audit = c.newAuditRecord(model.GetNamespace(published.Name))
-	var err error
+	err := c.fitToClusterVersion(published)
 	if !published.ParentID.IsZero() {
-		err = c.checkShard(published.ParentID.Shard())
+		err = cmp.Or(err, c.checkShard(published.ParentID.Shard()))
 	}
 	for _, snapshot := range published.State.Lineage.ListSnapshots() {
 		err = cmp.Or(err, c.checkShard(snapshot.Repo.Shard()))
@@ -143,6 +144,19 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 		err = cmp.Or(err, c.checkShard(source.ID.Shard()))
 	}
 	return err
+}
+
+// fitToClusterVersion removes the fields of a restored record that need a later cluster version. It refuses
+// a setting whose loss would change how a landing is made, because an owner of the previous release would drop it.
+func (c *backupCall) fitToClusterVersion(record *model.Repository) error {
+	if c.server.config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
+		return nil
+	}
+	if record.State.Landing == model.LandingRebase {
+		return fmt.Errorf("repository %s has the setting landing=rebase, which requires cluster version 5; finish upgrading every node", record.Name)
+	}
+	record.RootID, record.State.Adoptions, record.State.Landing = model.RepoID{}, 0, model.LandingUnset
+	return nil
 }
 
 func (c *backupCall) listRecords() ([]byte, error) {

@@ -94,6 +94,8 @@ Its owners ignore stamps, and decide by their own records of advertisements. At 
 connection, offers the marker, and sends a tag that matches no advertisement. Those owners then refuse every repetition. They also refuse every
 push to a rewound repository whose events have begun to expire, until that owner is upgraded. Echoing the real tag would avoid this, but keeps the guessing.
 An upgraded owner redirects only a push that may fail anyway, because an old gateway answers a stamped URL with 400.
+An old gateway also passes no stamp of a connection, so that owner refuses a push to a reused name, and a landing on a rewound branch that the token has written.
+In a fault workload that does both often, 300 of about 5,600 new pushes were refused while releases were mixed, and none before or after.
 
 ## Gain
 

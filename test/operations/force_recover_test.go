@@ -32,9 +32,13 @@ type dataLoss struct {
 	commitCount                  uint64
 }
 
-func startDataLoss(t *testing.T) *dataLoss {
+func startDataLoss(t *testing.T) *dataLoss { return startDataLossWith(t, testcluster.GetExecutable(t)) }
+
+func startDataLossWith(t *testing.T, executable string) *dataLoss {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, ShardCount: lossShardCount})
+	c := testcluster.Start(t, testcluster.Options{
+		NodeCount: 4, ShardCount: lossShardCount, ConfigureNode: func(node *testcluster.Node) { node.Command[0] = executable },
+	})
 	c.WaitUntilBalanced()
 	d := &dataLoss{Cluster: c, t: t, rolledBackShard: 1, tree: testcluster.NewWorkTree(t)}
 	d.tree.RunGit("config", "core.compression", "0") // Packs of equal size share a cache key with an equal id.
@@ -308,4 +312,36 @@ func TestForceRecover_listsRepositoriesWithoutAUsableDatabase(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	survivor.Start()
 	require.Equal(t, []string{damaged.Name}, d.recoverAllShards().UnreadableRepositories)
+}
+
+// The lost nodes run the previous release, so the recovery itself raises the cluster version.
+func TestForceRecover_restoresPinsAndRevocationsWhenClusterVersionRises(t *testing.T) {
+	d := startDataLossWith(t, testcluster.GetReleasedExecutable(t, testcluster.PreviousRelease))
+	for _, node := range []*testcluster.Node{d.gateway, d.survivor} {
+		node.Command[0] = testcluster.GetExecutable(t)
+	}
+	d.gateway.Restart()
+	d.WaitUntilHealthy()
+	parent, fork := d.createRepository("parent", d.rolledBackShard), ""
+	tip := d.pushCommit(parent, largeFileBytes)
+	var revoked api.Token
+	d.gateway.Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "data", Access: api.AccessRead}, &revoked)
+	testcluster.WaitUntil(t, func() error {
+		if len(d.survivor.ListFiles("blobs")) == 0 {
+			return fmt.Errorf("node %s has not copied the pack", d.survivor.ID)
+		}
+		return nil
+	})
+	d.dropWrites(func() {
+		fork = d.forkRepository(parent, "fork", d.intactShard)
+		d.gateway.Call(http.MethodDelete, "/v1/tokens/"+revoked.ID, nil, nil)
+		require.EqualValues(t, model.ClusterVersion4, d.gateway.GetStatus().ClusterVersion)
+	})
+	d.recoverAllShards()
+	d.WaitForStatus(func(status *api.Cluster) bool { return status.ClusterVersion == int(model.ClusterVersion5) })
+
+	d.waitForLogLine(fmt.Sprintf(`restored pins.* shard=%d\b`, d.rolledBackShard))
+	require.Equal(t, http.StatusUnauthorized, d.gateway.WithToken(revoked.Token).Send(http.MethodGet, "/v1/repos/"+parent, nil).StatusCode)
+	d.gateway.DeleteRepository(parent)
+	d.verifyClone(fork, tip)
 }

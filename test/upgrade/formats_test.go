@@ -30,6 +30,8 @@ var version4Formats = []string{
 	"table D", "table L", "separate ref credit", "dropped target", "removed ids", "extent file with id", "expected id",
 }
 
+var version5Formats = []string{"table A", "table S", "root id", "adoptions", "landing setting", "verified extent file"}
+
 // expectedFormats lists what the data set of each release must contain.
 var expectedFormats = map[string][]string{
 	testcluster.Version1Release: append([]string{"index file"}, version1Formats...),
@@ -98,6 +100,7 @@ func (s formatSet) addExtentFiles(t *testing.T, node *testcluster.Node) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		s.addIf(bytes.HasSuffix(content, []byte("GFBLOB\x00\x02")), "extent file with id")
+		s.addIf(bytes.HasSuffix(content, []byte(verifiedFileSuffix)), "verified extent file")
 	}
 }
 
@@ -106,7 +109,7 @@ func (s formatSet) addCatalog(rows catalog.Store) {
 	for _, row := range rows.Scan("i", "i") {
 		s.addIdempotencyRecord(row)
 	}
-	for _, table := range []string{"D", "L", "P", "d", "j", "m", "y", "z"} {
+	for _, table := range []string{"A", "D", "L", "P", "S", "d", "j", "m", "y", "z"} {
 		s.addIf(len(maps.Collect(rows.Scan(table, table))) > 0, "table "+table)
 	}
 	stored := catalog.New(rows, 0, nil)
@@ -132,6 +135,9 @@ func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *mod
 		return
 	}
 	state := &record.State
+	s.addIf(!record.RootID.IsZero(), "root id")
+	s.addIf(state.Adoptions != 0, "adoptions")
+	s.addIf(state.Landing != model.LandingUnset, "landing setting")
 	s.addIf(record.HasClonedTips, "cloned tips")
 	s.addIf(state.FirstRewindSeq > 0, "first rewind")
 	s.addIf(!state.Collected.IsZero(), "collected versions")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/api"
 	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
@@ -23,7 +24,8 @@ type scenario func(d *dataSet, namespace string)
 //   - "old-follower": only one follower does, and d.node is the other follower.
 //   - "upgraded": after a rollback of all nodes and a second upgrade, at the new cluster version.
 //
-// The replicas must agree on the catalog records after each step. It returns a running cluster.
+// After each step the replicas must agree on the catalog records, and before the rise none may store a format
+// of the new version. It returns a running cluster.
 func runScenarios(t *testing.T, scenarios ...scenario) *dataSet {
 	d, owner := startSingleShardCluster(t, testcluster.PreviousRelease)
 	released, current := owner.Command[0], testcluster.GetExecutable(t)
@@ -37,6 +39,11 @@ func runScenarios(t *testing.T, scenarios ...scenario) *dataSet {
 		d.verify(d.cluster.Nodes...)
 		killAfterCheckpoint(d)
 		requireEqualCatalogRecords(t, d.cluster, namespace)
+		if d.version < model.ClusterVersion5 {
+			for _, format := range listStoredFormats(t, d.cluster) {
+				require.NotContains(t, version5Formats, format, namespace)
+			}
+		}
 	}
 	for _, writeScenario := range scenarios {
 		writeScenario(d, "released")
@@ -94,7 +101,19 @@ func restartWithCurrentBinary(d *dataSet) {
 	d.waitForVersion(model.SupportedClusterVersion)
 }
 
-func TestScenarios_ofVersion4(t *testing.T) {
+// writeVersion5Formats sends requests that store each of version5Formats if the cluster version allows it.
+func writeVersion5Formats(d *dataSet, namespace string) {
+	d.node.CreateWithDefaults(namespace + "/unwritten")
+	request := api.ForkRequest{Name: namespace + "/large-fork"}
+	if d.version >= model.ClusterVersion5 {
+		request.Landing = api.LandingRebase
+	}
+	d.pushCommit(d.forkRepository(d.repositories["stored/small"], request), largePushBytes)
+}
+
+func TestScenarios_ofVersions4And5(t *testing.T) {
 	t.Parallel()
-	runScenarios(t, version4Scenarios...)
+	d := runScenarios(t, slices.Concat(version4Scenarios, []scenario{writeVersion5Formats})...)
+	d.cluster.KillAll()
+	require.Subset(t, listStoredFormats(t, d.cluster), version5Formats)
 }

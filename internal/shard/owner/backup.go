@@ -139,9 +139,6 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 	}
 	if call.Repository != nil {
 		call.Repository.RemovedIDs = nil
-		if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-			call.Repository.RootID = model.RepoID{}
-		}
 		if err := l.pinImportedLineage(ctx, call); err != nil {
 			return nil, err
 		}

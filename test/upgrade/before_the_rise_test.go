@@ -1,0 +1,113 @@
+package upgrade
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+	"gitfleet/test/testcluster"
+)
+
+// The backup has the keys RO, AD and LM, which the previous release does not read.
+func TestBackup_ofVersion5IsRestoredBeforeTheRise(t *testing.T) {
+	t.Parallel()
+	source, store := newDataSet(t, testcluster.Start(t, testcluster.Options{NodeCount: 1, ShardCount: 1})), t.TempDir()
+	parent := source.createRepository("new/parent", "sha1")
+	source.pushCommit(parent, smallPushBytes)
+	source.forkRepository(parent, api.ForkRequest{Name: "new/fork", Landing: api.LandingMerge})
+	source.node.CreateWithDefaults("new/unwritten")
+	source.node.Call(http.MethodPost, "/v1/repos", api.CreateRequest{Name: "linear/app", Landing: api.LandingRebase}, nil)
+	require.NoError(t, source.runBackupCommand("create", store))
+	source.cluster.KillAll()
+
+	d, owner := startSingleShardCluster(t, testcluster.PreviousRelease)
+	released, followers := owner.Command[0], d.listOtherNodes(owner)
+	d.node = followers[0]
+	for namespace, releasedNode := range map[string]*testcluster.Node{"old-owner": owner, "old-follower": followers[1]} {
+		releasedNode.Command[0] = released
+		d.restartWithExecutable(testcluster.GetExecutable(t), d.listOtherNodes(releasedNode)...)
+		require.NoError(t, d.runBackupCommand("restore", store, "new", "--as", namespace))
+		d.node.Call(http.MethodGet, "/v1/repos/"+namespace+"/unwritten", nil, nil)
+		for name, stored := range source.repositories {
+			restored := *stored
+			restored.Name, restored.Token = strings.Replace(name, "new", namespace, 1), d.cluster.AdminToken
+			d.repositories[restored.Name] = &restored
+		}
+		require.ErrorContains(t, d.runBackupCommand("restore", store, "linear"), "cluster version 5", namespace)
+		require.Equal(t, http.StatusNotFound, d.node.Send(http.MethodGet, "/v1/repos/linear/app", nil).StatusCode)
+		killAfterCheckpoint(d)
+		requireEqualCatalogRecords(t, d.cluster, namespace)
+	}
+	d.restartWithExecutable(released, d.cluster.Nodes...)
+	d.verify(d.cluster.Nodes...)
+
+	restartWithCurrentBinary(d)
+	require.NoError(t, d.runBackupCommand("restore", store, "linear"))
+	var linear api.Repository
+	d.node.Call(http.MethodGet, "/v1/repos/linear/app", nil, &linear)
+	require.Equal(t, api.LandingRebase, linear.Landing)
+}
+
+// A node that was no voter at the crash only delays the rise, and returns with a directory of the old version.
+// The shards wait for one that was a voter, until it is removed.
+func TestUpgrade_afterACrashWithANodeThatStaysDown(t *testing.T) {
+	t.Parallel()
+	for release := range releaseVersions {
+		for name, isVoter := range map[string]bool{"voter": true, "demoted": false} {
+			if !isVoter && release == testcluster.Version1Release {
+				continue // That release demotes no voter.
+			}
+			t.Run(release+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				checkUpgradeWithAbsentNode(startRelease(t, release, testcluster.Options{ShardCount: 1}), isVoter)
+			})
+		}
+	}
+}
+
+func checkUpgradeWithAbsentNode(d *dataSet, isVoter bool) {
+	app, absent := d.createRepository("team/app", "sha1"), d.cluster.Nodes[2]
+	d.pushCommit(app, largePushBytes)
+	d.cluster.WaitUntilHealthy()
+	if !isVoter {
+		absent.Stop()
+		d.cluster.WaitForStatus(func(status *api.Cluster) bool {
+			return len(status.UnhealthyShards) == 2 && len(status.UnhealthyShards[0].Voters) == 2 && len(status.UnhealthyShards[1].Voters) == 2
+		})
+		d.pushCommit(app, largePushBytes)
+	}
+	d.cluster.KillAll()
+	for _, node := range d.cluster.Nodes {
+		installCurrentBinary(node, testcluster.GetExecutable(d.t))
+	}
+	running := d.listOtherNodes(absent)
+	for _, node := range running {
+		node.Start()
+	}
+	if isVoter {
+		testcluster.WaitUntil(d.t, func() error {
+			return d.node.TryCall(http.MethodDelete, "/v1/cluster/nodes/"+absent.ID+"?accept_data_loss=true", nil, nil)
+		})
+	}
+	for _, node := range running {
+		node.WaitUntilReady()
+	}
+	d.verify(running...)
+	d.pushCommit(d.forkRepository(app, api.ForkRequest{Name: "team/fork"}), largePushBytes)
+	if isVoter {
+		absent.RemoveData()
+	} else {
+		require.EqualValues(d.t, model.MinClusterVersion, d.node.GetStatus().ClusterVersion)
+	}
+
+	absent.Start()
+	absent.WaitUntilReady()
+	d.waitForVersion(model.SupportedClusterVersion)
+	d.waitForVerifiedFiles()
+	running[1].Stop()
+	d.verify(absent)
+}
