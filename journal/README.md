@@ -281,6 +281,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A merge during a collection got a final 400](bugs/merge-during-collection.md)
 - [A merge that raced with a prune was not repeated](bugs/merge-retry-reasons.md)
 - [A merging pull landed a reverted change again](bugs/merged-original.md)
+- [The verification of old extent files discarded the last copy of a pack](bugs/migration-discarded-last-copy.md)
 - [A mirror push replaced an overlong ref by its alias](bugs/mirror-push-of-alias.md)
 - [Ref names that mislead clients, and unprotected refs](bugs/misleading-ref-names.md)
 - [Open: a rejected push gets an unknown outcome while releases are mixed](bugs/mixed-gateways-unknown-outcome.md)
@@ -346,6 +347,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Resent pushes were applied twice](bugs/resent-push-applied-twice.md)
 - [A repeated restore left forks without their parent](bugs/restore-after-failed-parent.md)
 - [A restore called unreadable forks present](bugs/restore-after-lost-ancestor.md)
+- [A backup of cluster version 5 was not restored correctly before the rise](bugs/restore-before-the-rise.md)
 - [A restore counted a fork that inherits a lost pack as present](bugs/restore-beside-lost-pack.md)
 - [Two leads about restores that did not repeat](bugs/restore-leads.md)
 - [One damaged version failed the restore of intact forks](bugs/restore-of-damaged-version.md)
