@@ -65,29 +65,61 @@ func TestErasure_purgesDeletedForksWhoseNamesWereReused(t *testing.T) {
 	}
 }
 
-func TestSearchObjects_omitsARepositoryThatIsPurgedDuringTheSearch(t *testing.T) {
-	t.Parallel()
-	holdPath := filepath.Join(t.TempDir(), string(failpoint.ObjectSearch))
-	f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Options{ShardCount: 1, ConfigureNode: func(node *testcluster.Node) {
+// startFixtureWithFailpoint returns a function that calls change while step holds request.
+func startFixtureWithFailpoint(t *testing.T, step failpoint.Name) (f *fixture, runWhileHeld func(request func() error, change func())) {
+	holdPath := filepath.Join(t.TempDir(), string(step))
+	f = &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Options{ShardCount: 1, ConfigureNode: func(node *testcluster.Node) {
 		node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+filepath.Dir(holdPath))
 	}})}
 	f.admin = f.newClient(testcluster.Timeout)
+	return f, func(request func() error, change func()) {
+		require.NoError(t, os.WriteFile(holdPath, nil, 0o600))
+		var held errgroup.Group
+		held.Go(request)
+		testcluster.WaitUntil(t, func() error { _, err := os.Stat(holdPath + failpoint.ReachedSuffix); return err })
+		change()
+		require.NoError(t, os.Remove(holdPath))
+		require.NoError(t, held.Wait())
+	}
+}
+
+func TestPrune_countsAForkThatReleasesItsParentDuringTheCount(t *testing.T) {
+	t.Parallel()
+	f, runWhileHeld := startFixtureWithFailpoint(t, failpoint.ForkCount)
+	tree := testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "middle/fork"})
+	secretCommit := f.pushFile(tree, "team/base", inlineBytes)
+	f.pushFile(tree, "middle/fork", fileBytes)
+	f.forkRepository("middle/fork", api.ForkRequest{Name: "team/task", Commit: secretCommit})
+	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+
+	var result *api.GarbageCollection
+	runWhileHeld(func() (err error) {
+		result, err = f.admin.CollectGarbage(t.Context(), "team/base", api.GarbageCollectionRequest{Prune: api.PruneNow})
+		return err
+	}, func() {
+		require.NoError(t, f.admin.PurgeRepository(t.Context(), "middle/fork"))
+		f.waitForDiskBytes(0, "middle")
+	})
+	require.True(t, f.isCommitReadable("team/task", secretCommit))
+	require.Positive(t, result.RetainingForks)
+}
+
+func TestSearchObjects_omitsARepositoryThatIsPurgedDuringTheSearch(t *testing.T) {
+	t.Parallel()
+	f, runWhileHeld := startFixtureWithFailpoint(t, failpoint.ObjectSearch)
 	f.Nodes[0].CreateRepository("team/base")
 	commit := f.commitFile("team/base", inlineBytes)
 	f.Nodes[0].CreateRepository("team/purged")
 	f.commitFile("team/purged", inlineBytes)
 
-	require.NoError(t, os.WriteFile(holdPath, nil, 0o600))
-	var search errgroup.Group
 	var result *api.ObjectSearchPage
-	search.Go(func() (err error) {
+	runWhileHeld(func() (err error) {
 		result, err = f.admin.SearchObjects(t.Context(), "team", []string{commit})
 		return err
-	})
-	testcluster.WaitUntil(t, func() error { _, err := os.Stat(holdPath + failpoint.ReachedSuffix); return err })
-	require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/purged"))
-	require.NoError(t, os.Remove(holdPath))
-	require.NoError(t, search.Wait())
+	}, func() { require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/purged")) })
 	require.Equal(t, []string{"team/base"}, result.Holders)
 	require.Empty(t, result.Unsearched)
 }

@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/failpoint"
 )
 
 // A collection does not record which objects it removed, and a merge or a push can copy one into any fork. So every
@@ -48,7 +49,7 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 	}
 	ctx, cancel := context.WithTimeout(ctx, transport.ShortTimeout)
 	defer cancel()
-	walk := &forkWalk{leader: l, result: result, isVisited: map[model.RepoID]bool{}}
+	walk := &forkWalk{leader: l, result: result, isVisited: map[model.RepoID]bool{state.ID: true}}
 	var pinning []model.RepoID
 	children, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []model.RepoID {
 		walk.isIncomplete = c.GetRecovery().MayLackPins()
@@ -58,8 +59,9 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 	if err != nil {
 		return err
 	}
+	failpoint.WaitIfHeld(failpoint.ForkCount)
 	call := retainingCall{Ancestor: state.ID, Collected: state.Collected}
-	count := walk.visitDescendants(ctx, call, pinning)
+	count := walk.visitWithMovedForks(ctx, call, pinning)
 	slices.Sort(result.RetainingForkNames)
 	shardapi.SortReferences(result.RetainingDeletedForks)
 	count = max(count, min(len(pinning), 1)) // A purged fork keeps the bytes until it has released its pin.
@@ -72,12 +74,27 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 		call.Collected = allVersions // An older node cannot check a candidate, so each one counts.
 	}
 	// The candidates are not named, although an older node returns their names.
-	walk.isVisited[state.ID], walk.result = true, new(shardapi.CollectResponse)
-	result.RetainingForkCount = count + walk.visitDescendants(ctx, call, append(children, walk.otherChildren...))
+	walk.result = new(shardapi.CollectResponse)
+	result.RetainingForkCount = count + walk.visitWithMovedForks(ctx, call, append(children, walk.otherChildren...))
 	if walk.isIncomplete {
 		result.RetainingForkCount = maxRetainingForks
 	}
 	return nil
+}
+
+// visitWithMovedForks is visitDescendants, repeated for the forks that have released a deleted parent meanwhile.
+// Such a fork first pins the nearest ancestor that is not deleted, whose children the walk may have listed already.
+func (w *forkWalk) visitWithMovedForks(ctx context.Context, call retainingCall, forks []model.RepoID) int {
+	count := w.visitDescendants(ctx, call, forks)
+	visitedByShard := map[model.ShardID][]model.RepoID{}
+	for id := range w.isVisited {
+		visitedByShard[id.Shard()] = append(visitedByShard[id.Shard()], id)
+	}
+	var children []model.RepoID
+	for _, response := range w.sendCalls(ctx, call, visitedByShard) {
+		children = append(children, response.Children...)
+	}
+	return count + w.visitDescendants(ctx, call, children)
 }
 
 // visitDescendants sends call for forks and, level by level, for the children that the responses name.

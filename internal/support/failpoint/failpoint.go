@@ -32,6 +32,9 @@ const Planning Name = "planning"
 // ObjectSearch is reached when an owner has read the records of a search and has searched none.
 const ObjectSearch Name = "object-search"
 
+// ForkCount is reached when a prune has listed the forks of its repository and has visited none.
+const ForkCount Name = "fork-count"
+
 // CatalogWrite is reached when a checkpoint has written databases and has not written the catalog.
 const CatalogWrite Name = "catalog-write"
 
