@@ -55,10 +55,14 @@ func newStoreCommand(usage, summary string, action storeAction) *cobra.Command {
 
 func newLocalCommand(usage, summary string, run func(s *session, arguments []string) error) *cobra.Command {
 	s := &session{}
-	command := &cobra.Command{Use: usage, Short: summary, Args: checkArguments, RunE: func(command *cobra.Command, arguments []string) error {
-		s.ctx, s.output, s.diagnostics = cancelOnSignal(command.Context()), command.OutOrStdout(), command.ErrOrStderr()
-		return run(s, arguments)
-	}}
+	command := &cobra.Command{
+		Use: usage, Short: summary, Args: checkArguments, Annotations: map[string]string{strictInputAnnotation: "true"},
+		PreRunE: func(command *cobra.Command, _ []string) error { return checkEmptyInput(command.Flags()) },
+		RunE: func(command *cobra.Command, arguments []string) error {
+			s.ctx, s.output, s.diagnostics = cancelOnSignal(command.Context()), command.OutOrStdout(), command.ErrOrStderr()
+			return run(s, arguments)
+		},
+	}
 	command.Flags().BoolVar(&s.printsJSON, "json", false, "print the result as JSON")
 	return command
 }

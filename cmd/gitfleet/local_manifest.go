@@ -24,6 +24,10 @@ func (s *session) completeConfig(command *cobra.Command) error {
 	if len(s.config.URLs) > 0 && s.config.Token != "" {
 		return nil
 	}
+	// An empty value usually comes from a failed command or an unset variable, and was meant to be a weaker token.
+	if _, isSet := os.LookupEnv("GITFLEET_TOKEN"); isSet && s.config.Token == "" {
+		return errors.New("GITFLEET_TOKEN is empty: set a token, or unset the variable to use the admin token of cluster.json")
+	}
 	if command.Name() == credentialCommandName && !filepath.IsAbs(s.dataDirectory) {
 		return errors.New("git runs a credential helper inside a checkout, whose files must not choose the host: " +
 			"set GITFLEET_URL and GITFLEET_TOKEN, or an absolute --data-dir")

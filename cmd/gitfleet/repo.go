@@ -80,13 +80,19 @@ func newRepoListCommand() *cobra.Command {
 	var allowsIncomplete bool
 	var labels []string
 	command := newClientCommand("list [NAMESPACE]", "List repositories", func(s *session, arguments []string) error {
+		namespace := strings.TrimSuffix(cmp.Or(arguments...), "/")
+		if len(arguments) > 0 {
+			if err := api.ValidateNamespace(namespace); err != nil {
+				return err
+			}
+		}
 		list := s.client.ListRepositories
 		if allowsIncomplete {
 			list = s.client.ListAvailableRepositories
 		}
 		repositories := []api.Repository{}
 		var incompleteError error
-		for repository, err := range list(s.ctx, strings.TrimSuffix(cmp.Or(arguments...), "/"), labels...) {
+		for repository, err := range list(s.ctx, namespace, labels...) {
 			if _, isIncomplete := errors.AsType[*client.IncompleteListError](err); isIncomplete {
 				incompleteError = err
 			} else if err != nil {

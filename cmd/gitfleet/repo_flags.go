@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"net/url"
 	"strconv"
@@ -74,6 +75,9 @@ func (m *labelMap) Set(text string) error {
 		return nil
 	}
 	key, value, err := api.ParseLabel(text)
+	if previous, isSet := (*m)[key]; err == nil && isSet && previous != value {
+		return fmt.Errorf("label %q is repeated with another value: set it once", key)
+	}
 	(*m)[key] = value
 	return err
 }

@@ -37,7 +37,7 @@ func newClientCommand(usage, summary string, run func(s *session, arguments []st
 		Use:         usage,
 		Short:       summary,
 		Args:        checkArguments,
-		Annotations: map[string]string{callsAPIAnnotation: "true"},
+		Annotations: map[string]string{strictInputAnnotation: "true"},
 		PreRunE: func(command *cobra.Command, _ []string) error {
 			if err := checkEmptyInput(command.Flags()); err != nil {
 				return err

@@ -10,13 +10,13 @@ import (
 )
 
 // An omitted flag or argument gets its default, which is often "no limit". An empty value usually comes from an
-// unset variable, so the commands that call the REST API refuse it, like the API itself.
+// unset variable, so the commands that have a session refuse it, like the REST API.
 
 // blankableFlags lists the flags for which "" selects no weaker behavior than any other value.
 var blankableFlags = []string{"author-email", "author-name", "expected-id", "label", "message", "token-label"}
 
-// callsAPIAnnotation marks a result of newClientCommand.
-const callsAPIAnnotation = "calls-api"
+// strictInputAnnotation marks a result of newClientCommand or newLocalCommand.
+const strictInputAnnotation = "strict-input"
 
 // checkEmptyInput refuses an empty argument, and an empty value of a flag that is not in blankableFlags.
 func checkEmptyInput(flags *pflag.FlagSet) (err error) {
@@ -33,12 +33,12 @@ func checkEmptyInput(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
-// refuseRepeatedFlags makes the single-valued flags of the API commands below parent refuse a second, different
+// refuseRepeatedFlags makes the single-valued flags of the marked commands below parent refuse a second, different
 // value. Otherwise the last one would replace a limit silently.
 func refuseRepeatedFlags(parent *cobra.Command) {
 	for _, command := range parent.Commands() {
 		refuseRepeatedFlags(command)
-		if command.Annotations[callsAPIAnnotation] == "" {
+		if command.Annotations[strictInputAnnotation] == "" {
 			continue
 		}
 		command.Flags().VisitAll(func(flag *pflag.Flag) {

@@ -18,3 +18,11 @@
 `gateway/strict_input.go` reads the body's tokens once more after decoding, which replaces the second `json.Unmarshal` of the earlier check.
 A wrong guess was that no caller sends an empty header: two of our own tests did so to mean "none".
 Zero keeps its documented meaning. An unset variable does not produce it.
+
+## Inputs that the first fix missed
+
+- **An empty `GITFLEET_TOKEN`** selected the admin token of `cluster.json`, although `--token ""` was refused. After
+  `export GITFLEET_TOKEN=$(gitfleet token create ...)` had failed, a script ran with every permission. It is now an error where the admin token would replace it.
+  Refusing every empty variable was rejected: environment files use them for defaults, and an empty URL or directory selects no stronger token.
+- **`backup delete --keep 9 --keep 1`** deleted all but one backup, because only the commands that call the API were strict. The commands on a store now are too.
+- **`--label run=1 --label run=2`** kept the second value, which the API refuses. **`repo list "$NAMESPACE/"`** listed every namespace.
