@@ -17,7 +17,7 @@ func (s *Server) createRepository(c *call) error {
 	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
 		return err
 	}
-	branch, branchErr := parseBranch("default_branch", cmp.Or(input.DefaultBranch, "main"))
+	branch, branchErr := parseNewDefaultBranch(cmp.Or(input.DefaultBranch, "main"))
 	format, formatErr := object.ParseFormat(cmp.Or(input.ObjectFormat, object.SHA1.String()))
 	if err := cmp.Or(api.ValidateName(input.Name), branchErr, formatErr); err != nil {
 		return markInvalid(err)

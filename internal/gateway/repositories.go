@@ -38,7 +38,7 @@ func (s *Server) updateRepository(c *call) error {
 		err = cmp.Or(err, checkMaxBytes(*input.MaxBytes))
 	}
 	if input.DefaultBranch != nil && err == nil {
-		*input.DefaultBranch, err = parseBranch("default_branch", *input.DefaultBranch)
+		*input.DefaultBranch, err = s.parseUpdatedDefaultBranch(c, *input.DefaultBranch)
 	}
 	if err != nil {
 		return err
@@ -181,14 +181,34 @@ func parseBranch(field, name string) (string, error) {
 	if name == "HEAD" {
 		return "", status.Errorf(status.Invalid, "%s: HEAD is not a branch name", field)
 	}
-	validateName := protocol.ValidateRefName
-	if field == "default_branch" {
-		validateName = protocol.ValidateNewRefName // Otherwise the branch could never be created.
-	}
-	if err := validateName(protocol.BranchPrefix + name); err != nil {
+	if err := protocol.ValidateRefName(protocol.BranchPrefix + name); err != nil {
 		return "", status.Errorf(status.Invalid, "%s %.100q: %v", field, name, err)
 	}
 	return name, nil
+}
+
+// parseNewDefaultBranch is parseBranch, but also refuses a branch that no write could create.
+func parseNewDefaultBranch(text string) (string, error) {
+	name, err := parseBranch("default_branch", text)
+	if err != nil {
+		return "", err
+	}
+	if err := protocol.ValidateNewRefName(protocol.BranchPrefix + name); err != nil {
+		return "", status.Errorf(status.Invalid, "default_branch %.100q: %v", name, err)
+	}
+	return name, nil
+}
+
+// parseUpdatedDefaultBranch also accepts a misleading name if the repository has that branch from an earlier release.
+func (s *Server) parseUpdatedDefaultBranch(c *call, text string) (string, error) {
+	name, err := parseBranch("default_branch", text)
+	if refName := protocol.BranchPrefix + name; err == nil && protocol.FindMisleadingMeaning(refName) != "" {
+		ref, err := s.resolveField(c, c.getTarget().AsAuxiliary(), "default_branch", refName)
+		if ref.Name == refName || err != nil && status.GetCode(err) != status.Invalid {
+			return name, err
+		}
+	}
+	return parseNewDefaultBranch(text)
 }
 
 func validateTTL(seconds, maxSeconds int64) error {

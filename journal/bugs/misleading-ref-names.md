@@ -15,6 +15,14 @@
 | Let an import create such names | Rejected. The clones of the imported repository would be misled |
 | Fail the import | Rejected. The user often cannot change the source. It lists and omits them, unless the repository has them already |
 
+## Existing names
+
+The rule was too wide in two places. A `PATCH` refused an existing branch as `default_branch`, so an import refresh failed after its push.
+A fork at a commit refused the default branch that it inherits. Both now accept a name that the repository already has.
+The tests that would have shown this had been deleted, because no request can create their refs any more. They now run on data of the previous release, in `test/upgrade`.
+
+The rule was also too narrow: five refs that Git keeps beside `HEAD`, such as `AUTO_MERGE`, do not end with `_HEAD`.
+
 ## `deny_force_push`
 
 - **Symptom:** `git push origin :refs/checkpoints/5 +HEAD:refs/checkpoints/6` succeeded in a protected repository.

@@ -59,7 +59,7 @@ func FindMisleadingMeaning(name string) string {
 		case !hasPrefix:
 		case shortName == "HEAD" || shortName == "@" || strings.HasPrefix(shortName, "HEAD/"):
 			return "HEAD" // A clone cannot store origin/HEAD/x beside origin/HEAD.
-		case strings.HasSuffix(shortName, "_HEAD") && strings.Trim(shortName, "ABCDEFGHIJKLMNOPQRSTUVWXYZ_") == "":
+		case isRootRefName(shortName):
 			return "a special ref such as FETCH_HEAD"
 		case strings.HasPrefix(shortName, "refs/"):
 			return "the full name of another ref"
@@ -72,6 +72,14 @@ func FindMisleadingMeaning(name string) string {
 		}
 	}
 	return ""
+}
+
+// irregularRootRefNames lists the refs that Git keeps outside refs/, and whose names do not end with HEAD.
+var irregularRootRefNames = []string{"AUTO_MERGE", "BISECT_EXPECTED_REV", "MERGE_AUTOSTASH", "NOTES_MERGE_PARTIAL", "NOTES_MERGE_REF"}
+
+// isRootRefName reports whether Git can resolve name to a ref outside refs/ before it looks for a branch or tag.
+func isRootRefName(name string) bool {
+	return strings.HasSuffix(name, "_HEAD") && strings.Trim(name, "ABCDEFGHIJKLMNOPQRSTUVWXYZ_") == "" || slices.Contains(irregularRootRefNames, name)
 }
 
 func isFullID(text string) bool {

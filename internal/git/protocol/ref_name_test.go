@@ -11,7 +11,7 @@ func TestValidateNewRefName_refusesMisleadingNames(t *testing.T) {
 	id := strings.Repeat("a1", 20)
 	for _, prefix := range []string{BranchPrefix, TagPrefix, "refs/remotes/"} {
 		for _, shortName := range []string{
-			"HEAD", "HEAD/x", "@", "FETCH_HEAD", "CHERRY_PICK_HEAD", "refs/heads/main", "refs/notes/commits",
+			"HEAD", "HEAD/x", "@", "FETCH_HEAD", "CHERRY_PICK_HEAD", "AUTO_MERGE", "MERGE_AUTOSTASH", "refs/heads/main", "refs/notes/commits",
 			"-f", "--upload-pack=x", "+main", id, strings.ToUpper(id), id + id[:24],
 		} {
 			require.NoError(t, ValidateRefName(prefix+shortName))

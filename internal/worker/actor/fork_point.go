@@ -93,7 +93,11 @@ func (v *version) findStartRef(ctx context.Context, request *actorapi.ForkPointR
 		if err != nil {
 			return model.Ref{}, status.Errorf(status.Invalid, "commit: %v", err)
 		}
-		return v.newStartRef(ctx, cmp.Or(request.Ref, protocol.BranchPrefix+request.Repo.DefaultBranch), id)
+		name, err := parseStartRefName(request)
+		if err != nil {
+			return model.Ref{}, err
+		}
+		return v.newStartRef(ctx, name, id)
 	}
 	resolver := revision.Resolver{Store: v.store, Visibility: visibility.NewChecker(ctx, v.store), Refs: v.refs, DefaultBranch: request.Repo.DefaultBranch}
 	ref, err := resolver.ResolveUnambiguous(request.Ref)
@@ -113,18 +117,27 @@ func (v *version) findStartRef(ctx context.Context, request *actorapi.ForkPointR
 	return v.newStartRef(ctx, protocol.BranchPrefix+request.Repo.DefaultBranch, v.store.GetID(location))
 }
 
-// newStartRef returns a ref at the commit id. As in `git branch NAME COMMIT`, name is created
-// and not looked up, so the parent's refs cannot change its meaning.
-func (v *version) newStartRef(ctx context.Context, name string, id object.ID) (model.Ref, error) {
+// parseStartRefName returns the full name of the ref at request.Commit. As in `git branch NAME COMMIT`, request.Ref
+// is created and not looked up, so the parent's refs cannot change its meaning.
+func parseStartRefName(request *actorapi.ForkPointRequest) (string, error) {
+	name := request.Ref
+	if name == "" { // Every fork inherits this name, even if a new ref could not have it.
+		return protocol.BranchPrefix + request.Repo.DefaultBranch, nil
+	}
 	if !strings.HasPrefix(name, "refs/") {
 		name = protocol.BranchPrefix + name
 	}
 	if strings.HasPrefix(name, protocol.LandingPrefix) {
-		return model.Ref{}, status.Errorf(status.Invalid, "ref %.200q is reserved for landings", name)
+		return "", status.Errorf(status.Invalid, "ref %.200q is reserved for landings", name)
 	}
 	if err := protocol.ValidateNewRefName(name); err != nil {
-		return model.Ref{}, status.Errorf(status.Invalid, "%v", err)
+		return "", status.Errorf(status.Invalid, "%v", err)
 	}
+	return name, nil
+}
+
+// newStartRef returns the ref name at the commit id.
+func (v *version) newStartRef(ctx context.Context, name string, id object.ID) (model.Ref, error) {
 	location, found, err := visibility.NewChecker(ctx, v.store).Find(id)
 	if err != nil {
 		return model.Ref{}, err
