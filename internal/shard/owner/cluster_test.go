@@ -46,10 +46,19 @@ type testCluster struct {
 	retention time.Duration
 	// shardEpoch is what the nodes have stored of the recoveries of every shard.
 	shardEpoch atomic.Uint64
+	// isAtMinVersion is set while nodes of the previous release may be running.
+	isAtMinVersion atomic.Bool
 }
 
 func newTestCluster(t *testing.T, voters ...[]model.NodeID) *testCluster {
 	return &testCluster{t: t, voters: voters}
+}
+
+func (c *testCluster) GetClusterVersion() model.ClusterVersion {
+	if c.isAtMinVersion.Load() {
+		return model.MinClusterVersion
+	}
+	return model.SupportedClusterVersion
 }
 
 func (c *testCluster) GetShardCount() int { return len(c.voters) }

@@ -62,7 +62,13 @@ func TestCommitPush_refusesAnUnmarkedForkOfADroppedVersion(t *testing.T) {
 	dropped := model.Snapshot{Repo: retained.Repo, Seq: 2, EffectID: 2}
 	require.Empty(t, pushToNewFork(dropped))
 
-	// No shard is asked to mark its forks.
+	// No shard is asked to mark its forks. The previous release tells no other node of a recovery either.
+	c.isAtMinVersion.Store(true)
+	requireCommand(t, ancestors, catalog.Command{Recovery: &catalog.Recovery{Epoch: 100, Phase: catalog.Recovered}})
+	require.Equal(t, status.Conflict, pushToNewFork(dropped))
+	require.Empty(t, pushToNewFork(retained))
+
+	c.isAtMinVersion.Store(false)
 	c.shardEpoch.Add(1)
 	require.Equal(t, status.Conflict, pushToNewFork(dropped))
 	require.Empty(t, pushToNewFork(retained))
