@@ -50,7 +50,7 @@ type depthChecker struct {
 }
 
 func newDepthChecker(loader *objectLoader) (depthChecker, error) {
-	heights, buffer, err := spill.NewArray[uint16](loader.config.Space, int(loader.index.Len()))
+	heights, buffer, err := spill.NewCheckedArray[uint16](loader.config.Space, int(loader.index.Len()))
 	if err != nil {
 		return depthChecker{}, err
 	}
@@ -60,7 +60,7 @@ func newDepthChecker(loader *objectLoader) (depthChecker, error) {
 	}
 	for position := range c.index.Len() {
 		if c.index.GetType(position) == object.TypeTree {
-			heights[position] = 1
+			spill.Store(buffer, &heights[position], 1)
 			c.pending.add(position)
 		}
 	}
@@ -107,7 +107,7 @@ func (c *depthChecker) getHeightKey(tree odb.Location) pack.Key {
 
 // raiseHeight saturates above maxHeight.
 func (c *depthChecker) raiseHeight(position uint32, height int) {
-	c.heights[position] = max(c.heights[position], uint16(min(height, maxHeight+1)))
+	spill.Store(c.heightsBuffer, &c.heights[position], max(c.heights[position], uint16(min(height, maxHeight+1))))
 }
 
 func (c *depthChecker) checkDepth(ctx context.Context) error {
@@ -187,7 +187,7 @@ func (c *depthChecker) boundPushedTree(ctx context.Context, position uint32, lim
 		if err != nil {
 			return 0, err
 		}
-		c.heights[position] = uint16(height)
+		spill.Store(c.heightsBuffer, &c.heights[position], uint16(height))
 		c.pending.remove(position)
 	}
 	return int(c.heights[position]), nil

@@ -93,13 +93,13 @@ func (b *IndexBuilder) mapEntries(endOffset int64) error {
 // buildLookup sorts only the 8-byte rows, which are the smallest possible working set.
 func (b *IndexBuilder) buildLookup() error {
 	x := &b.index
-	rows, rowsBuffer, err := spill.NewArray[uint64](b.space, int(x.count))
+	rows, rowsBuffer, err := spill.NewCheckedArray[uint64](b.space, int(x.count))
 	if err != nil {
 		return err
 	}
 	defer rowsBuffer.Release()
 	for position := range x.count {
-		rows[position] = uint64(binary.BigEndian.Uint32(x.GetHash(position)))<<32 | uint64(position)
+		spill.Store(rowsBuffer, &rows[position], uint64(binary.BigEndian.Uint32(x.GetHash(position)))<<32|uint64(position))
 	}
 	slices.Sort(rows)
 	b.ids.SetRandomAccess(true)

@@ -20,8 +20,10 @@ type deltaForest struct {
 	records       []byte
 	recordsBuffer *spill.Buffer
 
-	positionHeads, bucketHeads, next, claimed []uint32
-	listsBuffer                               *spill.Buffer
+	positionHeads, bucketHeads, next []uint32
+	listsBuffer                      *spill.Buffer
+	// claimed has a bit for each delta.
+	claimed []uint32
 }
 
 // bucketSeed prevents a client from choosing base ids that share a bucket.
@@ -64,20 +66,22 @@ func (f *deltaForest) buildLists() (err error) {
 	if f.records, err = f.recordsBuffer.Map(); err != nil {
 		return err
 	}
-	sizes := [...]int{int(f.index.count), 2*int(f.refCount) + 1, int(f.count) + 1, int(f.count)/32 + 1}
-	words, buffer, err := spill.NewArray[uint32](f.space, sizes[0]+sizes[1]+sizes[2]+sizes[3])
+	sizes := [...]int{int(f.index.count), 2*int(f.refCount) + 1, int(f.count) + 1}
+	words, buffer, err := spill.NewCheckedArray[uint32](f.space, sizes[0]+sizes[1]+sizes[2])
 	if f.listsBuffer = buffer; err != nil {
 		return err
 	}
-	for index, array := range [...]*[]uint32{&f.positionHeads, &f.bucketHeads, &f.next, &f.claimed} {
+	for index, array := range [...]*[]uint32{&f.positionHeads, &f.bucketHeads, &f.next} {
 		*array, words = words[:sizes[index]], words[sizes[index]:]
 	}
+	f.claimed = make([]uint32, f.count/32+1)
 	for number := f.count; number > 0; number-- {
 		head, err := f.findHead(number)
 		if err != nil {
 			return err
 		}
-		f.next[number], *head = *head, number
+		spill.Store(buffer, &f.next[number], *head)
+		spill.Store(buffer, head, number)
 	}
 	return nil
 }

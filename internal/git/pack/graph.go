@@ -78,15 +78,16 @@ func (b *IndexBuilder) resolveLinks() ([]uint32, *spill.Buffer, error) {
 	}
 	defer b.pendingLinks.Release()
 	size := b.index.format.Size()
-	links, buffer, err := spill.NewArray[uint32](b.space, len(hashes)/size)
+	links, buffer, err := spill.NewCheckedArray[uint32](b.space, len(hashes)/size)
 	if err != nil {
 		return nil, nil, err
 	}
 	getHash := func(query int) []byte { return hashes[query*size:][:size] }
 	return links, buffer, b.index.FindAll(Queries{Count: len(links), GetHash: getHash, AcceptResult: func(query int, position uint32, found bool) error {
-		if links[query] = position; !found {
-			links[query] = b.AddExternal(getHash(query))
+		if !found {
+			position = b.AddExternal(getHash(query))
 		}
+		spill.Store(buffer, &links[query], position)
 		return nil
 	}})
 }

@@ -2,11 +2,9 @@ package spill
 
 import (
 	"cmp"
-	"fmt"
 	"math/bits"
 	"os"
 	"sync"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -49,7 +47,10 @@ type Buffer struct {
 	mapping     []byte
 	// needsVerification is set once the file may have been read through a read-only mapping.
 	needsVerification bool
-	err               error
+	// sum adds up the values that Store has left in a checked array. computeSum reads them, if they are in a file.
+	sum        uint64
+	computeSum func() uint64
+	err        error
 }
 
 // NewBuffer returns an empty buffer for expectedSize bytes; 0 means an unknown size.
@@ -204,6 +205,9 @@ func (b *Buffer) Release() {
 		return
 	}
 	b.releaseMemory()
+	if b.computeSum != nil && b.computeSum() != b.sum {
+		_ = recordDamage(errWrongSum)
+	}
 	if b.mapping != nil {
 		_ = unix.Munmap(b.mapping) // Fails only for a slice that Mmap did not return.
 	}
@@ -215,39 +219,4 @@ func (b *Buffer) Release() {
 		b.space.releaseDisk(b.fileBytes)
 	}
 	*b = Buffer{space: b.space, err: os.ErrClosed}
-}
-
-// NewArray returns count zeroed elements for random access and the buffer that holds them.
-func NewArray[T uint8 | uint16 | uint32 | uint64](space *Space, count int) ([]T, *Buffer, error) {
-	if count == 0 {
-		return nil, nil, nil
-	}
-	size := int64(count) * int64(unsafe.Sizeof(T(0)))
-	b := space.NewBuffer(size)
-	if b.err == nil {
-		b.err = b.fillWithZeros(size)
-	}
-	data, err := b.MapWritable()
-	if err != nil {
-		b.Release()
-		return nil, nil, err
-	}
-	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), count), b, nil
-}
-
-func (b *Buffer) fillWithZeros(size int64) error {
-	if b.file == nil {
-		b.data = b.data[:size]
-		clear(b.data)
-		return nil
-	}
-	if err := b.space.reserveDisk(size); err != nil {
-		return err
-	}
-	b.fileBytes = size
-	// Without allocated blocks, a full disk would raise SIGBUS at a later store.
-	if err := unix.Fallocate(b.file.GetDescriptor(), 0, 0, size); err != nil {
-		return fmt.Errorf("allocate %d bytes in a temporary file: %w", size, err)
-	}
-	return nil
 }

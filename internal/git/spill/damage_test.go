@@ -2,6 +2,7 @@ package spill
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"gitfleet/internal/storage/durable/durabletest"
 	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/tempfile"
 )
 
@@ -86,4 +88,42 @@ func TestVerifyReads_keepsAWritebackError(t *testing.T) {
 			require.ErrorIs(t, VerifyReads(), unix.EIO)
 		})
 	}
+}
+
+func TestNewCheckedArray_detectsALostPage(t *testing.T) {
+	for name, isOverwritten := range map[string]bool{"left": false, "overwritten": true} {
+		t.Run(name, func(t *testing.T) {
+			other, _ := newSpilledBuffer(t)
+			for _, isLost := range []bool{false, true} {
+				require.NoError(t, VerifyReads())
+				elements, buffer, err := NewCheckedArray[uint32](other.space, damagedFileBytes/4)
+				require.NoError(t, err)
+				storeAll := func() {
+					for index := range elements {
+						Store(buffer, &elements[index], uint32(index))
+					}
+				}
+				storeAll()
+				if isLost {
+					clearPage(t, buffer)
+				}
+				if isOverwritten {
+					storeAll()
+				}
+				buffer.Release()
+			}
+			require.ErrorIs(t, VerifyReads(), tempfile.ErrDamaged)
+		})
+	}
+}
+
+func TestBuffer_MapWritable_missesALaterSilentChange(t *testing.T) {
+	buffer, _ := newSpilledBuffer(t)
+	_, err := buffer.MapWritable()
+	require.NoError(t, err)
+	filetest.FlipBit(t, fmt.Sprint("/proc/self/fd/", buffer.file.GetDescriptor()), damagedFileBytes/2)
+	buffer.Release()
+	knownbug.ExpectFailure(t, "a silent change of a writable mapping is not detected", func(t require.TestingT) {
+		require.ErrorIs(t, VerifyReads(), tempfile.ErrDamaged)
+	})
 }

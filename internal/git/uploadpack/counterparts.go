@@ -77,16 +77,17 @@ func (l *counterpartLog) buildTable(entries *entryTable) (table counterpartTable
 	if err != nil {
 		return table, err
 	}
-	table.links, table.buffer, err = spill.NewArray[uint64](l.store.NewSpace(tableMemoryBytes), 2*entries.countEntries())
+	table.links, table.buffer, err = spill.NewCheckedArray[uint64](l.store.NewSpace(tableMemoryBytes), 2*entries.countEntries())
 	for ; len(table.links) > 0 && len(pairs) > 0; pairs = pairs[counterpartPairBytes:] {
 		ordinal := entries.findOrdinal(decodeLocation(binary.LittleEndian.Uint64(pairs)), 0)
 		if ordinal < 0 {
 			continue
 		}
 		counterpart := binary.LittleEndian.Uint64(pairs[8:])
-		table.links[2*ordinal], table.links[2*ordinal+1] = counterpart+1, counterpart+1
+		spill.Store(table.buffer, &table.links[2*ordinal], counterpart+1)
+		spill.Store(table.buffer, &table.links[2*ordinal+1], counterpart+1)
 		if previous := entries.findOrdinal(decodeLocation(counterpart), ordinal); previous >= 0 && table.links[2*previous] != 0 {
-			table.links[2*ordinal+1] = table.links[2*previous+1]
+			spill.Store(table.buffer, &table.links[2*ordinal+1], table.links[2*previous+1])
 		}
 	}
 	return table, err

@@ -149,7 +149,7 @@ func estimateRebuildCost(encoder *objectEncoder, neighbors neighborList, objects
 
 func (p *DerivedPack) writeEntries(writer *entryWriter, objects *revwalk.Set, counterparts *counterpartLog, rowBytes int) error {
 	defer writer.discardSpool()
-	rows, rowsBuffer, err := spill.NewArray[uint8](writer.store.NewSpace(tableMemoryBytes), objects.Len()*rowBytes)
+	rows, rowsBuffer, err := spill.NewCheckedArray[uint8](writer.store.NewSpace(tableMemoryBytes), objects.Len()*rowBytes)
 	if err != nil {
 		return err
 	}
@@ -157,7 +157,9 @@ func (p *DerivedPack) writeEntries(writer *entryWriter, objects *revwalk.Set, co
 	var row [entryRowBytes]byte
 	var thinBases revwalk.Set
 	writer.recordEntry = func(ordinal int, written encodedEntry) {
-		copy(rows[ordinal*rowBytes:][:rowBytes], appendEntryRow(row[:0], writer.table.getLocation(ordinal), &written))
+		for index, value := range appendEntryRow(row[:0], writer.table.getLocation(ordinal), &written)[:rowBytes] {
+			spill.Store(rowsBuffer, &rows[ordinal*rowBytes+index], value)
+		}
 		if written.kind == pack.RefDelta && !objects.Contains(written.base) {
 			thinBases.Add(written.base)
 		}

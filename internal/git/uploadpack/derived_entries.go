@@ -64,9 +64,12 @@ func getSegmentLength(segment *model.Segment) int64 {
 
 func (d *derivedEntries) release() { d.rowsBuffer.Release() }
 
+func (d *derivedEntries) openTable(offset, size int64) io.Reader {
+	return io.NewSectionReader(d.shared.getSpool(d.shared.getSource(d.Spool)), d.TableOffset+offset, size)
+}
+
 func (d *derivedEntries) readTable(buffer []byte, offset int64) error {
-	spool := d.shared.getSpool(d.shared.getSource(d.Spool))
-	if _, err := io.ReadFull(io.NewSectionReader(spool, d.TableOffset+offset, int64(len(buffer))), buffer); err != nil {
+	if _, err := io.ReadFull(d.openTable(offset, int64(len(buffer))), buffer); err != nil {
 		return fmt.Errorf("read the table of derived extent %s: %w", d.Spool.ID, err)
 	}
 	return nil
@@ -93,11 +96,13 @@ func (d *derivedEntries) loadEntryRows(store *odb.Store) (err error) {
 	if d.RowBytes != entryRowBytes {
 		return nil
 	}
-	d.rows, d.rowsBuffer, err = spill.NewArray[uint8](store.NewSpace(tableMemoryBytes), d.objects.Len()*entryRowBytes)
-	if err != nil {
-		return err
+	size := int64(d.objects.Len()) * entryRowBytes
+	d.rowsBuffer = store.NewSpace(tableMemoryBytes).NewBuffer(size)
+	if _, err := io.CopyN(d.rowsBuffer, d.openTable(0, size), size); err != nil {
+		return fmt.Errorf("copy the table of derived extent %s: %w", d.Spool.ID, err)
 	}
-	return d.readTable(d.rows, 0)
+	d.rows, err = d.rowsBuffer.Map()
+	return err
 }
 
 func (d *derivedEntries) getWord(row, column int) uint64 {

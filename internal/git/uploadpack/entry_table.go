@@ -36,13 +36,15 @@ func decodeLocation(key uint64) odb.Location {
 
 func newEntryTable(store *odb.Store, objects *revwalk.Set) (entryTable, error) {
 	count := objects.Len()
-	words, buffer, err := spill.NewArray[uint64](store.NewSpace(tableMemoryBytes), 2*count)
+	words, buffer, err := spill.NewCheckedArray[uint64](store.NewSpace(tableMemoryBytes), 2*count)
 	if err != nil {
 		return entryTable{}, err
 	}
-	table := entryTable{keys: words[:0:count], placements: words[count:], buffer: buffer}
+	table := entryTable{keys: words[:count], placements: words[count:], buffer: buffer}
+	ordinal := 0
 	for location := range objects.All() {
-		table.keys = append(table.keys, encodeLocation(location))
+		spill.Store(buffer, &table.keys[ordinal], encodeLocation(location))
+		ordinal++
 	}
 	return table, nil
 }
@@ -63,7 +65,7 @@ func (t *entryTable) getDepth(ordinal int) int { return int(uint8(t.placements[o
 func (t *entryTable) setPending(ordinal int) { t.setWritten(ordinal, pendingOffset, 0) }
 
 func (t *entryTable) setWritten(ordinal int, offset int64, depth int) {
-	t.placements[ordinal] = uint64(offset-unwrittenOffset)<<8 | uint64(min(depth, math.MaxUint8))
+	spill.Store(t.buffer, &t.placements[ordinal], uint64(offset-unwrittenOffset)<<8|uint64(min(depth, math.MaxUint8)))
 }
 
 // findOrdinal returns -1 if location is not in the table. It is fastest for a location shortly before near.
