@@ -60,9 +60,10 @@ func (s *session) completeConfig(command *cobra.Command) error {
 	return nil
 }
 
-// isWrittenByLocalCluster reports whether the file at path has the mode and the addresses that `gitfleet cluster` gives it.
-// Git records no such mode.
+// isWrittenByLocalCluster reports whether the file at path has the directory, mode and addresses that
+// `gitfleet cluster` gives it. The mode alone is no proof, because a checkout with the umask 077 has it too.
 func isWrittenByLocalCluster(path string, nodeURLs []string) bool {
 	info, err := os.Lstat(path)
-	return err == nil && info.Mode() == 0o600 && !slices.ContainsFunc(nodeURLs, func(url string) bool { return !localNodePattern.MatchString(url) })
+	return err == nil && info.Mode() == 0o600 && localcluster.IsMarkedDirectory(filepath.Dir(path)) &&
+		!slices.ContainsFunc(nodeURLs, func(url string) bool { return !localNodePattern.MatchString(url) })
 }

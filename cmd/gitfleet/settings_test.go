@@ -67,8 +67,11 @@ func TestCommands_sendNoTokenToTheHostOfACheckedOutManifest(t *testing.T) {
 		require.ErrorContains(t, err, "absolute --data-dir")
 		require.Empty(t, output)
 	}
-	require.NoError(t, os.Chmod(path, 0o644))
 	_, err := runRootCommand("", "status")
+	require.ErrorContains(t, err, "may have come with a checkout", "a checkout with the umask 077 has the mode 0600")
+	require.NoError(t, os.Chmod("gitfleet-data", 0o755|os.ModeSticky))
+	require.NoError(t, os.Chmod(path, 0o644))
+	_, err = runRootCommand("", "status")
 	require.ErrorContains(t, err, "may have come with a checkout")
 	require.Zero(t, requestCount.Load())
 

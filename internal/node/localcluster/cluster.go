@@ -77,7 +77,7 @@ func Open(config Config) (_ *Cluster, err error) {
 	if c.lock, err = node.LockDirectory(config.Directory); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.RemoveAll(c.GetManifestPath()), c.loadSecret()); err != nil {
+	if err := errors.Join(os.RemoveAll(c.GetManifestPath()), markDirectory(config.Directory), c.loadSecret()); err != nil {
 		c.lock.Close()
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -37,4 +38,22 @@ func ReadManifest(path string) (*Cluster, error) {
 		return nil, fmt.Errorf("%s has format version %d, but this release reads version %d", path, manifest.Version, manifestVersion)
 	}
 	return manifest, nil
+}
+
+// markDirectory sets the sticky bit of directory. Git creates no directory with that bit, whatever the umask is.
+func markDirectory(directory string) error {
+	info, err := os.Stat(directory)
+	if err != nil {
+		return err
+	}
+	if err := os.Chmod(directory, info.Mode()|os.ModeSticky); !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	return nil // The directory of another user stays unmarked, so clients need --data-dir.
+}
+
+// IsMarkedDirectory reports whether Open has marked directory. One that came with a checkout is not marked.
+func IsMarkedDirectory(directory string) bool {
+	info, err := os.Lstat(directory)
+	return err == nil && info.Mode()&os.ModeSticky != 0
 }
