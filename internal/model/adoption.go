@@ -1,6 +1,10 @@
 package model
 
-import "gitfleet/internal/git/object"
+import (
+	"slices"
+
+	"gitfleet/internal/git/object"
+)
 
 // Adoptions is the set of settings that nobody has chosen, and that a repository takes from its first write.
 // Until then, RepoState has their defaults. It needs cluster version 5. See journal/design/first-push-settings.md.
@@ -39,4 +43,14 @@ func FindUpdateFormat(updates []RefUpdate) object.Format {
 		}
 	}
 	return object.SHA1
+}
+
+// ChooseDefaultBranch returns main, master or else the first of branches, which is not empty.
+func ChooseDefaultBranch(branches []string) string {
+	for _, branch := range []string{"main", "master"} {
+		if slices.Contains(branches, branch) {
+			return branch
+		}
+	}
+	return branches[0]
 }

@@ -33,7 +33,5 @@ It reads what checkpoints, collections, flattening, snapshots and repairs leave 
 
 ## Limits
 
-- A database that is ahead of the log has the settings and the lineage of the log. If an update from the parent is among its extra effects, `verify` reports broken refs.
 - If a pack is lost and no backup in the store has it, the later pushes of that repository are omitted, because their deltas may depend on it.
-- Without its catalog, a fork lacks its lineage. Its own packs are saved, and `verify` does not notice the missing inherited objects unless a ref names one.
-- The databases of a snapshot that the node was installing when it stopped are not read. Their repositories are named as omitted, and the snapshot's source has them.
+- A version that no record describes has the settings of the last record, or the defaults. [Later fixes](../bugs/salvage-inferred-versions.md) check its history and lineage.

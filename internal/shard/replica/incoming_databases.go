@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -29,14 +28,14 @@ import (
 const fetchResumeTimeout = 20 * time.Second
 
 func (r *Replica) getIncomingRoot() string {
-	return filepath.Join(r.config.DataDirectory, "repos", "incoming-"+strconv.Itoa(int(r.id)))
+	return repodb.GetIncomingRoot(r.config.DataDirectory, r.id)
 }
 
 // getIncomingDirectory returns a directory with the layout of a data directory.
 func (r *Replica) getIncomingDirectory() string { return filepath.Join(r.getIncomingRoot(), "copies") }
 
 func (r *Replica) getSealedDirectory(index uint64) string {
-	return filepath.Join(r.getIncomingRoot(), strconv.FormatUint(index, 10))
+	return repodb.GetSealedDirectory(r.config.DataDirectory, r.id, index)
 }
 
 // sealIncomingDatabases durably assigns the incoming copies of databases to the checkpoint at index.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -23,6 +24,8 @@ import (
 // Disk is the state of a stopped node. It does not change after Open, and is safe for concurrent use.
 type Disk struct {
 	directory, nodeName string
+	// linkDirectory is a temporary directory, or empty. See linkSealedDatabases.
+	linkDirectory string
 	// log and rows are nil if they cannot be opened.
 	log      *wal.Log
 	rows     *catalogdb.DB
@@ -82,7 +85,7 @@ func (d *Disk) Close() (err error) {
 	if d.rows != nil {
 		err = errors.Join(err, d.rows.Close())
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(d.linkDirectory))
 }
 
 // GetNodeName returns the name of the node that has written the directory.

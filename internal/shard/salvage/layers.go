@@ -40,7 +40,7 @@ func (d *Disk) findVersion(id model.RepoID, seq uint64) (model.Snapshot, error) 
 			return base, nil
 		}
 	}
-	stored, err := repodb.Load(nil, d.directory, model.Snapshot{Repo: id, Seq: seq}, seq)
+	stored, err := repodb.Load(nil, d.getDatabaseRoot(id), model.Snapshot{Repo: id, Seq: seq}, seq)
 	if err != nil {
 		return model.Snapshot{}, err
 	}
@@ -48,7 +48,7 @@ func (d *Disk) findVersion(id model.RepoID, seq uint64) (model.Snapshot, error) 
 }
 
 func (d *Disk) loadNewestStoredLayer(id model.RepoID) (*layer.Layer, error) {
-	return repodb.Load(nil, d.directory, model.Snapshot{Repo: id, Seq: math.MaxInt64}, 0)
+	return repodb.Load(nil, d.getDatabaseRoot(id), model.Snapshot{Repo: id, Seq: math.MaxInt64}, 0)
 }
 
 // loadLayer applies logged effects to the newest version that the database has in common with snapshot.
@@ -58,7 +58,7 @@ func (d *Disk) loadLayer(snapshot model.Snapshot) (loaded *layer.Layer, err erro
 			return nil, err
 		}
 	}
-	if stored, err := repodb.Load(nil, d.directory, snapshot, 0); err == nil {
+	if stored, err := repodb.Load(nil, d.getDatabaseRoot(snapshot.Repo), snapshot, 0); err == nil {
 		if base, locations := d.walkLog(snapshot, stored.Seq); base == stored.GetSnapshot(snapshot.Repo) {
 			return d.applyEffects(stored, locations)
 		}
@@ -66,7 +66,7 @@ func (d *Disk) loadLayer(snapshot model.Snapshot) (loaded *layer.Layer, err erro
 	// The database is absent, damaged or of another history, so as much as possible comes from the log.
 	base, locations := d.walkLog(snapshot, 0)
 	if loaded = new(layer.Layer); base.Seq > 0 {
-		if loaded, err = repodb.Load(nil, d.directory, base, base.Seq); err != nil {
+		if loaded, err = repodb.Load(nil, d.getDatabaseRoot(base.Repo), base, base.Seq); err != nil {
 			return nil, err
 		}
 	}
@@ -102,7 +102,7 @@ func (d *Disk) readExtent(extent model.Extent, start, end int64) ([]byte, error)
 	}
 	location, isLogged := d.rowExtents[extent.ID]
 	if !isLogged {
-		return repodb.ReadChunks(d.directory, extent, start, end)
+		return repodb.ReadChunks(d.getDatabaseRoot(extent.Repo), extent, start, end)
 	}
 	command, err := d.readCommand(location)
 	if err != nil {

@@ -67,7 +67,7 @@ func (d *Disk) selectRecords() {
 
 // inferRecord returns a record for the newest version of a repository that the catalog does not know.
 func (d *Disk) inferRecord(id model.RepoID) model.Repository {
-	state := model.RepoState{ID: id, DefaultBranch: "main"}
+	state := model.RepoState{ID: id, DefaultBranch: "main", Adoptions: model.AdoptsBranch | model.AdoptsFormat}
 	snapshot := d.getHistory(id).unrecorded
 	if stored, err := d.loadNewestStoredLayer(id); err == nil && stored.Seq >= snapshot.Seq {
 		snapshot = stored.GetSnapshot(id)
@@ -78,19 +78,49 @@ func (d *Disk) inferRecord(id model.RepoID) model.Repository {
 	if err != nil {
 		loaded, _ = d.loadNewestStoredLayer(id) // ListVersions tries that version too, and reports the failure.
 	}
-	if loaded == nil {
-		return model.Repository{State: state}
+	if loaded != nil {
+		adoptSettings(&state, loaded)
 	}
-	hasMain := loaded.HasRefEntry(protocol.BranchPrefix + state.DefaultBranch)
+	state.Adoptions = 0
+	return model.Repository{State: state}
+}
+
+// adoptSettings infers from loaded those settings that state has left to its first write.
+func adoptSettings(state *model.RepoState, loaded *layer.Layer) {
+	var branches []string
 	for entry := range layer.IterateRefEntries(loaded) {
-		if len(entry.Ref.ID.Bytes()) == object.SHA256.Size() {
+		if len(entry.Ref.ID.Bytes()) == object.SHA256.Size() && state.Adoptions.Has(model.AdoptsFormat) {
 			state.Format = object.SHA256
 		}
-		if branch, isBranch := strings.CutPrefix(entry.Ref.Name, protocol.BranchPrefix); isBranch && !hasMain {
-			state.DefaultBranch = branch
+		if branch, isBranch := strings.CutPrefix(entry.Ref.Name, protocol.BranchPrefix); isBranch && !entry.Ref.ID.IsZero() {
+			branches = append(branches, branch)
 		}
 	}
-	return model.Repository{State: state}
+	if state.Adoptions &^= model.AdoptsFormat; state.Adoptions.Has(model.AdoptsBranch) && len(branches) > 0 {
+		state.DefaultBranch, state.Adoptions = model.ChooseDefaultBranch(branches), state.Adoptions&^model.AdoptsBranch
+	}
+}
+
+// findVersionAhead returns listed at the newest version of its database, if that continues the catalog's history, or nil.
+// A database can be a copy from a replica that was further on, or outlast damage to the log. It can also
+// still have a history that a forced recovery has dropped, while the log has the pushes of the new one.
+func (d *Disk) findVersionAhead(listed *model.Repository) *model.Repository {
+	recorded := listed.State.GetSnapshot()
+	stored, err := d.loadNewestStoredLayer(recorded.Repo)
+	if err != nil || stored.Seq <= recorded.Seq {
+		return nil
+	}
+	if recorded.Seq > 0 {
+		// A repository without an epoch has had only one history.
+		earlier, err := repodb.Load(nil, d.getDatabaseRoot(recorded.Repo), recorded, recorded.Seq)
+		if err == nil && earlier.EffectID != recorded.EffectID || err != nil && len(listed.State.Epochs) > 0 {
+			return nil
+		}
+	}
+	ahead := *listed
+	ahead.State.Seq, ahead.State.EffectID = stored.Seq, stored.EffectID
+	adoptSettings(&ahead.State, stored)
+	return &ahead
 }
 
 // ListVersions yields the versions of a listed repository that may be readable, newest first.
@@ -101,9 +131,7 @@ func (d *Disk) ListVersions(listed *model.Repository) iter.Seq[*model.Repository
 			record.Name, record.State.Seq, record.State.EffectID = listed.Name, snapshot.Seq, snapshot.EffectID
 			return yield(&record)
 		}
-		// A database can be a copy from a replica that was further on, or outlast damage to the log.
-		stored, err := d.loadNewestStoredLayer(id)
-		if err == nil && stored.Seq > listed.State.Seq && !yieldVersion(*listed, stored.GetSnapshot(id)) || !yield(listed) {
+		if ahead := d.findVersionAhead(listed); ahead != nil && !yield(ahead) || !yield(listed) {
 			return
 		}
 		oldest := listed
@@ -113,11 +141,12 @@ func (d *Disk) ListVersions(listed *model.Repository) iter.Seq[*model.Repository
 			}
 		}
 		// No record describes the versions before the checkpoint, at which a fork may have had another lineage.
-		for seq := oldest.State.Seq; seq > 1 && oldest.ParentID.IsZero(); seq = stored.Seq {
-			stored, err = repodb.Load(nil, d.directory, model.Snapshot{Repo: id, Seq: seq - 1}, 0)
+		for seq := oldest.State.Seq; seq > 1 && oldest.ParentID.IsZero(); {
+			stored, err := repodb.Load(nil, d.getDatabaseRoot(id), model.Snapshot{Repo: id, Seq: seq - 1}, 0)
 			if err != nil || !yieldVersion(*oldest, stored.GetSnapshot(id)) {
 				return
 			}
+			seq = stored.Seq
 		}
 	}
 }

@@ -38,6 +38,9 @@ func (d *Disk) replayShard(shard model.ShardID, entries []core.StoredEntry) {
 		rows := d.rows.GetShard(shard)
 		position, _ = rows.GetPosition() // OpenReadOnly has decoded it.
 		store = rows
+		if err := d.linkSealedDatabases(shard, position.Index); err != nil {
+			d.addDamage("the databases of the last snapshot of shard %d cannot be read: %v", shard, err)
+		}
 	}
 	c := catalog.New(store, position.Index, deletionObserver{d})
 	d.catalogs[shard] = c

@@ -51,6 +51,7 @@ func (d diskCluster) CallBackupOperation(ctx context.Context, operation string, 
 type salvager struct {
 	*creation
 	disk Disk
+	refs *refVerifier
 
 	mutex  sync.Mutex
 	report SalvageReport
@@ -74,6 +75,7 @@ func Salvage(ctx context.Context, disk Disk, store objectstore.Store, log LogFun
 // Those serve the forks of a later salvage of another node too.
 func (s *salvager) prepareCreation(ctx context.Context, c *creation, ids, _ []string) error {
 	s.creation, c.copyVersion, c.manifest.SalvagedNode = c, s.copyNewestVersion, s.disk.GetNodeName()
+	s.refs = newRefVerifier(c.records, c.layers)
 	sizes, err := listBundleSizes(ctx, c.store)
 	if err != nil {
 		return err
@@ -128,7 +130,9 @@ func (s *salvager) copyNewestVersion(ctx context.Context, listed *model.Reposito
 		if firstErr != nil && version.State.Seq == 0 && version.ParentID.IsZero() {
 			break // An empty repository would only take the name.
 		}
-		copied, err := s.copyLayers(ctx, *version)
+		// The catalog has no record of such a version, so its lineage may be another one.
+		isInferred := version.State.Seq > listed.State.Seq || listed.CreatedAt == 0
+		copied, err := s.copyLayers(ctx, *version, isInferred)
 		if !isClusterError(err) || ctx.Err() != nil {
 			if err == nil && firstErr != nil {
 				s.addFinding(&s.report.Damage, "%s is saved at version %d instead of %d: %v", listed.Name, version.State.Seq, newestSeq, firstErr)
@@ -140,8 +144,8 @@ func (s *salvager) copyNewestVersion(ctx context.Context, listed *model.Reposito
 	return nil, firstErr
 }
 
-// copyLayers returns record with the lineage that the backup has.
-func (s *salvager) copyLayers(ctx context.Context, record model.Repository) (*model.Repository, error) {
+// copyLayers returns record with the lineage that the backup has. It checks a lineage that is inferred, or that it changes.
+func (s *salvager) copyLayers(ctx context.Context, record model.Repository, isInferred bool) (*model.Repository, error) {
 	if record.State.Seq > 0 {
 		if err := s.copyInheritedLayer(ctx, record.State.GetSnapshot()); err != nil {
 			return nil, err
@@ -160,6 +164,11 @@ func (s *salvager) copyLayers(ctx context.Context, record model.Repository) (*mo
 			}
 		}
 	}
+	if isInferred || len(replaced) > 0 {
+		if err := s.checkLinks(ctx, &record.State); err != nil {
+			return nil, err
+		}
+	}
 	for _, inherited := range replaced {
 		s.addFinding(&s.report.Warnings, "%s inherits a later version of repository %s in place of the missing version %d, so it can have later refs and objects of that ancestor",
 			record.Name, inherited.Repo, inherited.Seq)
@@ -168,7 +177,7 @@ func (s *salvager) copyLayers(ctx context.Context, record model.Repository) (*mo
 }
 
 // copyAncestor returns inherited or, if that is nowhere, the next version of its repository that the store has.
-// A cluster discards the version once it has lost the fork, but a later one still has the history that the fork builds on.
+// A cluster discards the version once it has lost the fork, but a later one usually has the history that the fork builds on.
 func (s *salvager) copyAncestor(ctx context.Context, inherited model.Snapshot) (model.Snapshot, error) {
 	copyErr := s.copyInheritedLayer(ctx, inherited)
 	if !isClusterError(copyErr) {

@@ -73,34 +73,45 @@ func (v *refVerifier) readRecord(ctx context.Context, snapshot model.Snapshot) (
 
 // deleteResolvedRefs returns refs without those whose objects are in the packs of snapshot.
 func (v *refVerifier) deleteResolvedRefs(ctx context.Context, refs []model.Ref, snapshot model.Snapshot) ([]model.Ref, error) {
-	record, err := v.readRecord(ctx, snapshot)
-	if err != nil {
-		return nil, err
-	}
-	searchIndex := func(index *pack.Index) {
-		defer runtime.KeepAlive(index)
+	err := v.visitIndexes(ctx, snapshot, func(index *pack.Index) bool {
 		refs = slices.DeleteFunc(refs, func(ref model.Ref) bool {
 			_, found := index.Find(ref.ID)
 			return found
 		})
+		return len(refs) > 0
+	})
+	return refs, err
+}
+
+// visitIndexes calls visit with the index of each pack of snapshot, until that returns false.
+func (v *refVerifier) visitIndexes(ctx context.Context, snapshot model.Snapshot, visit func(*pack.Index) bool) error {
+	record, err := v.readRecord(ctx, snapshot)
+	if err != nil {
+		return err
 	}
 	inlineIndexes, err := v.inlineIndexes.readIndexes(ctx, v.records.source, snapshot.Repo, record.Packs)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, index := range inlineIndexes {
-		searchIndex(index)
-	}
-	for _, stored := range slices.Backward(record.Packs) {
-		if len(stored.Index) > 0 && len(refs) > 0 {
-			index, err := v.mapIndex(ctx, snapshot.Repo, stored)
-			if err != nil {
-				return nil, err
-			}
-			searchIndex(index)
+		if !visit(index) {
+			return nil
 		}
 	}
-	return refs, nil
+	for _, stored := range slices.Backward(record.Packs) {
+		if len(stored.Index) == 0 {
+			continue
+		}
+		index, err := v.mapIndex(ctx, snapshot.Repo, stored)
+		if err != nil {
+			return err
+		}
+		needsMore := visit(index)
+		if runtime.KeepAlive(index); !needsMore {
+			return nil
+		}
+	}
+	return nil
 }
 
 // mapIndex returns the index extent of stored, which is a pack of repo. The garbage collector releases the mapping.

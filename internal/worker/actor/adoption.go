@@ -2,7 +2,6 @@ package actor
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"gitfleet/internal/git/protocol"
@@ -23,8 +22,8 @@ func (d *effectBuilder) adoptFormat(ctx context.Context, updates []model.RefUpda
 	d.store = d.host.newStore(d.inherited, nil).WithAccount(quota.FromContext(ctx))
 }
 
-// adoptDefaultBranch makes a branch of accepted the default branch, if none was chosen. Of several, it
-// takes main, then master, then the first one. Later mutations of the batch see the choice.
+// adoptDefaultBranch makes a branch of accepted the default branch, if none was chosen.
+// Later mutations of the batch see the choice.
 func (d *effectBuilder) adoptDefaultBranch(accepted []layer.RefChange) {
 	if !d.state.Adoptions.Has(model.AdoptsBranch) {
 		return
@@ -36,12 +35,9 @@ func (d *effectBuilder) adoptDefaultBranch(accepted []layer.RefChange) {
 			branches = append(branches, branch)
 		}
 	}
-	for _, branch := range slices.Concat([]string{"main", "master"}, branches) {
-		if slices.Contains(branches, branch) {
-			d.state = new(*d.state)
-			d.state.DefaultBranch, d.change.DefaultBranch = branch, branch
-			d.state.Adoptions &^= model.AdoptsBranch
-			return
-		}
+	if len(branches) > 0 {
+		d.state, d.change.DefaultBranch = new(*d.state), model.ChooseDefaultBranch(branches)
+		d.state.DefaultBranch = d.change.DefaultBranch
+		d.state.Adoptions &^= model.AdoptsBranch
 	}
 }

@@ -78,6 +78,16 @@ func GetShardDirectory(dataDirectory string, shard model.ShardID) string {
 	return filepath.Join(dataDirectory, "repos", strconv.FormatUint(uint64(shard), 10))
 }
 
+// GetIncomingRoot returns the directory of the databases that a replica of shard copies for a snapshot.
+func GetIncomingRoot(dataDirectory string, shard model.ShardID) string {
+	return filepath.Join(dataDirectory, "repos", "incoming-"+strconv.FormatUint(uint64(shard), 10))
+}
+
+// GetSealedDirectory returns the directory that has those databases between their last copy and their installation.
+func GetSealedDirectory(dataDirectory string, shard model.ShardID, snapshotIndex uint64) string {
+	return filepath.Join(GetIncomingRoot(dataDirectory, shard), strconv.FormatUint(snapshotIndex, 10))
+}
+
 // GetPath returns the file of a repository's database.
 func GetPath(dataDirectory string, repo model.RepoID) string {
 	return filepath.Join(GetShardDirectory(dataDirectory, repo.Shard()), repo.String()+".db")

@@ -1,0 +1,42 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"gitfleet/client"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/model"
+)
+
+// checkLinks fails with a cluster error unless the layers of state have every commit, root tree and delta base that
+// their packs name, and the objects of its own refs. A lineage that a catalog has recorded needs no such check.
+func (s *salvager) checkLinks(ctx context.Context, state *model.RepoState) error {
+	missing, err := s.refs.listBrokenRefs(ctx, state)
+	if root := state.Lineage.Root; root != nil && len(state.Lineage.Flattened) == 0 {
+		missing = append(missing, model.Ref{ID: *root})
+	}
+	snapshots := state.Lineage.Ancestors
+	if state.Seq > 0 {
+		snapshots = append(slices.Clip(snapshots), state.GetSnapshot())
+	}
+	for _, snapshot := range slices.Backward(snapshots) {
+		if err == nil {
+			err = s.refs.visitIndexes(ctx, snapshot, func(index *pack.Index) bool {
+				for number := range index.CountExternals() {
+					missing = append(missing, model.Ref{ID: index.GetID(index.Len() + number)})
+				}
+				return true
+			})
+		}
+		if err == nil {
+			missing, err = s.refs.deleteResolvedRefs(ctx, missing, snapshot)
+		}
+	}
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	return clusterError{&client.Error{Message: fmt.Sprintf("it builds on object %s, which is in none of its known ancestors; "+
+		"first salvage a node that has its record and its ancestors into this store", missing[0].ID)}}
+}

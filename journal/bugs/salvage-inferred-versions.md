@@ -1,0 +1,26 @@
+# A salvage trusted versions that no record described
+
+Found by an independent model-run test and by reading. In the first three cases, `gitfleet salvage` exited with 0.
+
+## Invariant
+
+A salvage stores a lineage that no catalog has recorded only if its layers have every commit, root tree and delta base that their packs name.
+It prefers a database to the log only if that continues the log's history.
+
+| Fault | Fix |
+|---|---|
+| A fork inherited a later version of its parent, which a forced push and a collection had emptied. `verify` and `restore` succeeded, and clones got 500 | The external ids of each pack index are looked up in the lineage. If one is missing, the fork is named and omitted |
+| A database of a dropped history had more effects than the log, and replaced the log's acknowledged pushes | Its version at the log's sequence number must have the log's effect id. If that version is pruned, the repository must have had no forced recovery |
+| A database that was ahead of the log had the first push, but the backup got SHA-1 and `main` | Both settings are inferred from the refs |
+| A fork without its catalog was saved without its ancestors | The first check also covers every version without a record |
+| The databases of a snapshot were not read if the node had stopped between storing its catalog and moving them | They are read from the sealed directory |
+
+Rejected: checking every repository, because a recorded lineage needs no check, and a false alarm would omit pushes.
+Also rejected: keeping the broken fork with a warning, because `backup verify` would then accept a backup that cannot be cloned. Its layer stays in the store, and the directory can be salvaged again.
+
+## Open
+
+- An index does not name the blobs and subtrees that its trees take from older packs. They are present if a parent commit has them, but not necessarily if they were
+  merged from another branch. Finding them needs a walk over the packs in the store. `TestSalvage_missesAFileThatTheLaterAncestorLacks` has the expected failure.
+- On a [low disk](interrupted-snapshots.md#below-1-gib-free), a sealed database is a difference from the local file, which salvage does not apply. It names the repository.
+  `TestSalvage_readsTheDatabasesOfAHalfInstalledSnapshot` has the expected failure.
