@@ -273,6 +273,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [One long branch name broke every pull](bugs/long-ref-component.md)
 - [A node could exit without its fatal message](bugs/lost-fatal-message.md)
 - [A restore test sometimes destroyed every copy of its fork](bugs/lost-shard-test-precondition.md)
+- [A lost page of a table broke every later clone](bugs/lost-table-pages.md)
 - [A failed writeback of a temporary file corrupted all replicas](bugs/lost-temporary-pages.md)
 - [One low disk ended the restore windows of its shards](bugs/low-disk-restore-windows.md)
 - [A replica with a low disk repeated its snapshot without end](bugs/low-disk-snapshot-loop.md)
@@ -384,6 +385,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A merge after the revert of a revert was refused](bugs/reverted-revert-refused.md)
 - [A running collection outlasted the revocation of its token](bugs/revocation-during-collection.md)
 - [A new landing gets an unknown outcome if its branch is rewound during the push](bugs/rewound-landing-outcome.md)
+- [A salvage trusted versions that no record described](bugs/salvage-inferred-versions.md)
 - [`search` could not find a carriage return](bugs/search-carriage-return.md)
 - [A search refused text that is not UTF-8](bugs/search-for-invalid-utf8.md)
 - [A search for U+FFFD matched invalid bytes](bugs/search-for-replacement-character.md)
