@@ -299,6 +299,9 @@ func testLandingAcceptsParallelWriters(f *fixture, namespace, landing string) {
 	clone := f.cloneRepository(name)
 	clone.RunGit("fsck", "--strict")
 	require.Equal(t, strconv.Itoa(1+writerCount*commitCount), clone.RunGit("rev-list", "--count", "--no-merges", "HEAD"))
+	if landing == api.LandingRebase {
+		require.Empty(t, clone.RunGit("rev-list", "--merges", "HEAD"))
+	}
 	require.Len(t, strings.Fields(clone.RunGit("grep", "-l", strings.Repeat("x", commitCount))), writerCount)
 }
 
