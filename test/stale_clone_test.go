@@ -9,9 +9,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/api"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/test/testcluster"
@@ -70,5 +72,38 @@ func TestLanding_staleShallowCloneUploadsOnlyItsChange(t *testing.T) {
 		t.Logf("%s uploaded %d bytes", client.name, uploadedBytes.Load())
 		require.Less(t, uploadedBytes.Swap(0), int64(2000), client.name)
 		node.Call(http.MethodGet, fmt.Sprint("/v1/repos/", name, "/raw?path=", client.name), nil, nil)
+	}
+}
+
+func TestLanding_agentThatNeverPullsDoesNotUploadALargeCommitAgain(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{NodeCount: 1, ShardCount: 1}).Nodes[0]
+	for _, landing := range []string{api.LandingMerge, api.LandingRebase} {
+		name := "team/" + landing
+		node.CreateRepository(name)
+		node.Call(http.MethodPatch, "/v1/repos/"+name, `{"landing": "`+landing+`"}`, nil)
+		upstream := gittest.NewRepository(t, object.SHA1)
+		upstream.AddCommits(1, 1, 1)
+		upstream.RunGit("push", node.GetRemote(name), "main")
+		agent := testcluster.CloneWorkTree(t, node.GetRemote(name))
+		upstream.AddCommits(1, 1, 1)
+		upstream.RunGit("push", node.GetRemote(name), "main")
+		// The last pack is spooled, and the others travel in the log.
+		for index, size := range []int{100_000, 100_000, 2_000_000} {
+			id := agent.CommitFile(fmt.Sprint("large", index), testcluster.GenerateBytes(uint64(index), size))
+			agent.RunGit("push", "origin", "HEAD:refs/land/main")
+			require.Eventually(t, func() bool {
+				return strings.Contains(string(node.Send(http.MethodGet, "/"+name+".git/info/refs?service=git-receive-pack", "").Body), id+" .have")
+			}, 30*time.Second, 10*time.Millisecond, "%s of %s is not advertised", id, name)
+		}
+		var repository api.Repository
+		node.Call(http.MethodGet, "/v1/repos/"+name, nil, &repository)
+		require.Less(t, repository.SizeBytes, int64(2_290_000), name)
+
+		// The prune removes the sources of replayed commits, which the next landing must then send again.
+		node.Call(http.MethodPost, "/v1/repos/"+name+"/gc", `{"prune": "now"}`, nil)
+		agent.CommitFile("last", nil)
+		agent.RunGit("push", "origin", "HEAD:refs/land/main")
+		testcluster.CloneWorkTree(t, node.GetRemote(name)).RunGit("fsck", "--full")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -55,6 +56,35 @@ func (l leader) recordClonedTips(ctx context.Context, repository *model.Reposito
 	recorded, err := l.listClonedTips(ctx, repository)
 	if err == nil && slices.ContainsFunc(tips, func(tip object.ID) bool { return !slices.Contains(recorded, tip) }) {
 		l.proposeClonedTips(&repository.State, tips)
+	}
+}
+
+// recordLandedSources treats the commits of a large landing like cloned ones, unless the branch has moved to them.
+// An agent that does not pull has no other advertised commit than its base, so it would send them again with each
+// later landing, whose pack would be stored whole. See journal/bugs/repeated-landing-uploads.md.
+func (l leader) recordLandedSources(ctx context.Context, id model.RepoID, call *shardapi.PushCall, response *shardapi.WriteResponse) {
+	isLarge := call.Upload != 0 || len(call.Request.Pack) > model.MaxInlinePackBytes
+	if !isLarge || call.Request.Landing != nil || len(response.Result) == 0 {
+		return
+	}
+	var result model.PushResult
+	_, decodeErr := result.UnmarshalMsg(response.Result)
+	repository, err := l.replica.GetLiveRepository(id)
+	if decodeErr != nil || err != nil {
+		return
+	}
+	request := &actorapi.ListRefsRequest{Repo: repository.GetActorState()}
+	for _, landing := range result.Landings {
+		if source := call.Request.Updates[landing.UpdateIndex].New; landing.New != landing.Old && landing.New != source {
+			request.Candidates = append(request.Candidates, source)
+		}
+	}
+	if len(request.Candidates) == 0 {
+		return
+	}
+	// A replay may not have stored its source.
+	if stored, err := callActor(ctx, l, id, actorapi.ListRefs, request); err == nil && len(stored.Haves) > 0 {
+		l.recordClonedTips(ctx, repository, stored.Haves)
 	}
 }
 

@@ -42,6 +42,9 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 	l.service.requests.recordRequest(&request.Target)
 	write := &queuedWrite{call: call}
 	response, err := l.submitPush(ctx, repository, write)
+	if err == nil {
+		l.recordLandedSources(ctx, repository.State.ID, call, response)
+	}
 	return l.finishPush(ctx, write, response, err)
 }
 

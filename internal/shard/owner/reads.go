@@ -131,7 +131,7 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 	if err != nil {
 		return nil, err
 	}
-	request := &actorapi.FetchRequest{Repo: l.getCurrentState(repository), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack}
+	request := &actorapi.FetchRequest{Repo: l.getCurrentState(repository), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack, IsFromGit: call.IsFromGit}
 	if call.ProtocolV2 && uploadpack.IsListRefsRequest(call.Body) {
 		return l.serveListRefs(ctx, request)
 	}
