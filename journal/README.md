@@ -336,6 +336,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [One advertisement was recorded twice, and admitted a copy](bugs/repeated-advertisement.md)
 - [A repeated change was refused as undone](bugs/repeated-change-refused.md)
 - [Cluster operations ignored their idempotency key](bugs/repeated-cluster-operations.md)
+- [An agent that never pulled stored its large commits again with each landing](bugs/repeated-landing-uploads.md)
 - [A revert was undone where Git aligns repeated lines differently](bugs/repeated-lines-aligned-differently.md)
 - [Merging pulls of small repetitive texts can be refused](bugs/repeated-lines-refusals.md)
 - [Repeated REST writes ran again](bugs/repeated-rest-writes.md)
@@ -393,6 +394,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The response to `PUT refs` omitted `name_base64`](bugs/set-ref-exact-name.md)
 - [Settings and deployment files that misled](bugs/settings-and-deployment.md)
 - [`--shallow-exclude` did not resolve the alias of an overlong ref](bugs/shallow-exclude-alias.md)
+- [A landing by merge made shallow clones download the whole history](bugs/shallow-pull-after-merge.md)
 - [A repeated ref update gets an unknown outcome beside another push of its token](bugs/shared-token-repetition.md)
 - [A delta of 2 bytes made a repository unclonable](bugs/short-delta.md)
 - [Silent connections delayed every push](bugs/silent-connections-delay.md)
