@@ -3,6 +3,7 @@ package model
 import (
 	"encoding/hex"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 )
@@ -12,9 +13,20 @@ type PushStamp struct {
 	Repo RepoID `msg:"r"`
 	// Seq is that of Repo after its refs were listed.
 	Seq uint64 `msg:"s"`
-	// Nonce is random. It distinguishes the advertisements of one Seq.
+	// Nonce distinguishes the advertisements of one Seq. Its lowest bit is the tag, and the others are random.
 	Nonce uint64 `msg:"n"`
 }
+
+// NewPushStamp returns a stamp with tag, which is TagOffered or TagOmitted.
+func NewPushStamp(repo RepoID, seq uint64, tag AdvertisementTag) PushStamp {
+	return PushStamp{Repo: repo, Seq: seq, Nonce: rand.Uint64()<<1 | uint64(tag-TagOffered)}
+}
+
+// GetTag returns the tag of the advertisement.
+func (s PushStamp) GetTag() AdvertisementTag { return TagOffered + AdvertisementTag(s.Nonce&1) }
+
+// MatchesTag reports whether a push with tag can follow the advertisement.
+func (s PushStamp) MatchesTag(tag AdvertisementTag) bool { return tag == NoTag || tag == s.GetTag() }
 
 // IsZero reports whether s is no stamp.
 func (s PushStamp) IsZero() bool { return s.Repo.IsZero() }
@@ -37,7 +49,7 @@ func ParsePushStamp(text string) (stamp PushStamp, isValid bool) {
 }
 
 // PushStep states in the log that a push by Token was decided. Logs of cluster version 4 also have steps
-// without a Key, which describe advertisements.
+// without a Key that describe advertisements.
 type PushStep struct {
 	Name  string        `msg:"n"`
 	Token TokenID       `msg:"t"`
@@ -50,27 +62,27 @@ type PushStep struct {
 	FirstSeq   uint64 `msg:"f,omitempty"`
 	IsRejected bool   `msg:"j,omitempty"`
 
-	// AdvertisementID, Tag and TagSeq are read only by owners of release 06eae7c, and by the replay of their entries.
-	AdvertisementID uint64           `msg:"a,omitempty"`
-	Tag             AdvertisementTag `msg:"g,omitempty"`
-	TagSeq          uint64           `msg:"q,omitempty"`
+	// AdvertisementID is read only by owners of release 06eae7c.
+	AdvertisementID uint64 `msg:"a,omitempty"`
+	// Tag and TagSeq are those of a pushdedup.TagState, in a step without a Key.
+	Tag    AdvertisementTag `msg:"g,omitempty"`
+	TagSeq uint64           `msg:"q,omitempty"`
 }
 
-// AdvertisementTag is a bit by which release 06eae7c matches pushes with advertisements.
+// AdvertisementTag is the one bit of an advertisement that git echoes in its push, through optional capabilities.
 type AdvertisementTag uint8
 
-// The tags. NoTag matches every tag, and no advertisement has UnmatchedTag.
+// The tags. NoTag matches every tag.
 const (
 	NoTag AdvertisementTag = iota
-	FormatOffered
-	FormatOmitted
-	UnmatchedTag
+	TagOffered
+	TagOmitted
 )
 
-// Invert returns FormatOffered for FormatOmitted, and otherwise FormatOmitted.
+// Invert returns TagOffered for TagOmitted, and otherwise TagOmitted.
 func (t AdvertisementTag) Invert() AdvertisementTag {
-	if t == FormatOmitted {
-		return FormatOffered
+	if t == TagOmitted {
+		return TagOffered
 	}
-	return FormatOmitted
+	return TagOmitted
 }

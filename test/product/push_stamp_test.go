@@ -1,6 +1,9 @@
 package product
 
 import (
+	"bytes"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -102,4 +105,97 @@ func TestPush_withACredentialHelperIsRepeatedButItsCopyIsNotApplied(t *testing.T
 	}
 	node.Call(http.MethodPatch, "/v1/repos/team/app", map[string]int{"max_bytes": 1 << 20}, nil)
 	workTree.RunGit("push", remote, "main")
+}
+
+// helperSession runs git with a credential helper behind a proxy, which can resend any POST.
+type helperSession struct {
+	*testcluster.WorkTree
+	t      *testing.T
+	node   *testcluster.Node
+	proxy  *httptest.Server
+	pushes chan *http.Request
+}
+
+// startHelperSession uses the admin token. Its proxy has one connection to node, which all clients share.
+func startHelperSession(t *testing.T, node *testcluster.Node, isForwarded bool) *helperSession {
+	target, err := url.Parse(node.URL)
+	require.NoError(t, err)
+	s := &helperSession{WorkTree: testcluster.NewWorkTree(t), t: t, node: node, pushes: make(chan *http.Request, 1)}
+	s.proxy = httptest.NewServer(&httputil.ReverseProxy{Transport: &http.Transport{MaxConnsPerHost: 1}, Rewrite: func(request *httputil.ProxyRequest) {
+		if request.SetURL(target); isForwarded {
+			request.SetXForwarded()
+		}
+		if request.In.Method == http.MethodPost {
+			body, err := io.ReadAll(request.In.Body)
+			assert.NoError(t, err)
+			recorded, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.proxy.URL+request.In.URL.Path, bytes.NewReader(body))
+			assert.NoError(t, err)
+			recorded.Header, request.Out.Body = request.In.Header.Clone(), io.NopCloser(bytes.NewReader(body))
+			s.pushes <- recorded
+		}
+	}})
+	t.Cleanup(s.proxy.Close)
+	remote, err := url.Parse(node.GetRemote("a/b"))
+	require.NoError(t, err)
+	token, _ := remote.User.Password()
+	s.RunGit("config", "credential.helper", "!echo username=git; echo password="+token+"; :")
+	s.CommitFile("a", nil)
+	return s
+}
+
+func (s *helperSession) pushRefspec(name, refspec string) *http.Request {
+	s.RunGit("push", s.proxy.URL+"/"+name+".git", refspec)
+	return <-s.pushes
+}
+
+func (s *helperSession) requireRefusedCopy(name string, push *http.Request) {
+	s.t.Helper()
+	s.RunGit("push", "--dry-run", s.proxy.URL+"/"+name+".git", "main:idle")
+	push.Body, _ = push.GetBody()
+	response, err := s.proxy.Client().Do(push)
+	require.NoError(s.t, err)
+	defer response.Body.Close()
+	<-s.pushes
+	report, err := io.ReadAll(response.Body)
+	require.NoError(s.t, err)
+	require.Contains(s.t, string(report), "an earlier copy may have been applied")
+	require.Empty(s.t, s.RunGit("ls-remote", s.node.GetRemote(name)))
+}
+
+func TestPush_withACredentialHelperBehindAProxyIsRepeatedButItsCopyIsNotApplied(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	for _, isForwarded := range []bool{false, true} {
+		for _, refspec := range []string{"main:refs/heads/lock", "main:refs/land/lock"} {
+			for _, reusesName := range []bool{false, true} {
+				name := fmt.Sprintf("%t/%s-%t", isForwarded, strings.Split(refspec, "/")[1], reusesName)
+				t.Run(name, func(t *testing.T) {
+					s := startHelperSession(t, node, isForwarded)
+					node.CreateRepository(name)
+					for range 3 {
+						push := s.pushRefspec(name, refspec)
+						if reusesName {
+							node.DeleteRepository(name)
+							node.CreateRepository(name)
+						} else {
+							node.Call(http.MethodPatch, "/v1/repos/"+name, map[string]string{"default_branch": "main"}, nil)
+							s.RunGit("push", node.GetRemote(name), ":lock")
+						}
+						s.requireRefusedCopy(name, push)
+					}
+				})
+			}
+		}
+	}
+}
+
+// A stamped advertisement lacks report-status-v2.
+func TestLanding_reportsTheNewTipAfterARedirect(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	remote, workTree := node.GetRemote(node.CreateRepository("team/app").Name), testcluster.NewWorkTree(t)
+	workTree.CommitFile("a", nil)
+	for _, refspec := range []string{"main", "main:topic", ":topic"} {
+		workTree.RunGit("push", remote, refspec)
+	}
+	landed := workTree.CommitFile("b", nil)
+	require.Contains(t, workTree.RunGit("push", "--porcelain", remote, "main:refs/land/main"), ".."+landed[:7])
 }

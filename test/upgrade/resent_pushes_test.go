@@ -84,3 +84,33 @@ func TestScenarios_copyOfAnUndonePushIsNeverApplied(t *testing.T) {
 	t.Parallel()
 	runScenarios(t, writeUndonePushes)
 }
+
+// writeRepeatedPushes pushes through each node, with a credential helper, to a reused name and to a branch that was deleted.
+func writeRepeatedPushes(d *dataSet, namespace string) {
+	for _, node := range d.cluster.Nodes {
+		for _, isForwarded := range []bool{false, true} {
+			name, workTree := fmt.Sprint(namespace, "/repeated-", node.Index, "-", isForwarded), testcluster.NewWorkTree(d.t)
+			remote, err := url.Parse(node.GetRemote(name))
+			require.NoError(d.t, err)
+			token, _ := remote.User.Password()
+			remote.User = nil
+			workTree.RunGit("config", "credential.helper", "!echo username=git; echo password="+token+"; :")
+			if isForwarded {
+				workTree.RunGit("config", "http.extraHeader", "X-Forwarded-For: 192.0.2.1")
+			}
+			workTree.CommitFile("a", nil)
+			node.CreateRepository(name)
+			workTree.RunGit("push", remote.String(), "main")
+			node.DeleteRepository(name)
+			node.CreateRepository(name)
+			for _, refspec := range []string{"main", "main:lock", ":lock", "main:lock"} {
+				workTree.RunGit("push", remote.String(), refspec)
+			}
+		}
+	}
+}
+
+func TestScenarios_repeatedPushIsAppliedThroughEachNode(t *testing.T) {
+	t.Parallel()
+	runScenarios(t, writeRepeatedPushes)
+}

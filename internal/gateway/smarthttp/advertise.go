@@ -35,7 +35,7 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 // advertisePush redirects a client that could repeat a push to a URL with a stamp.
 func (e *exchange) advertisePush(ctx context.Context) error {
 	isBesideOldRelease := e.isBesideRelease06eae7c()
-	client := &shardapi.PushClient{IsForwarded: e.request.IsForwarded, IsStamped: !e.request.Stamp.IsZero(), EchoesTag: isBesideOldRelease}
+	client := &shardapi.PushClient{IsForwarded: e.request.IsForwarded, IsStamped: !e.request.Stamp.IsZero(), EchoesTag: echoesTag(e.request.UserAgent)}
 	advertisement, err := e.getAdvertisement(ctx, client, 0)
 	if err != nil {
 		return err
@@ -46,8 +46,9 @@ func (e *exchange) advertisePush(ctx context.Context) error {
 	}
 	e.request.Connection.setAdvertisement(e.request, cmp.Or(e.request.Stamp, advertisement.Stamp))
 	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: isBesideOldRelease}
-	options := protocol.ReceivePackOptions{NamesAgent: isBesideOldRelease || client.IsStamped, NumbersHaves: strings.HasPrefix(e.request.UserAgent, "git/dulwich/")}
+	options := protocol.ReceivePackOptions{NumbersHaves: strings.HasPrefix(e.request.UserAgent, "git/dulwich/")}
 	options.OffersSHA256 = advertisement.AdoptsFormat && acceptsFormatList(e.request.UserAgent)
+	e.request.encodeEcho(advertisement, &options)
 	if advertisement.Refs.Omitted {
 		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
 			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), advertisement.Refs.Haves, options)

@@ -217,7 +217,7 @@ func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
 	}
 	if err == nil {
 		e.recordRejection(result)
-		return e.reservation.SendBytes(ctx, e.response, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
+		return e.reservation.SendBytes(ctx, e.response, e.appendReport(nil, push.commands, result), false, func() {})
 	}
 	if isRefusal(status.GetCode(err)) && !e.request.mayBeResent {
 		return e.sendFatalError(notAppliedPrefix + err.Error())

@@ -91,9 +91,9 @@ func (e *exchange) newPushRequest(commands *protocol.PushRequest) *shardapi.Push
 		IsBare: !e.request.mayBeResent && e.request.connectionStamp.IsZero(),
 	}
 	if e.isBesideRelease06eae7c() {
-		request.Tag = model.UnmatchedTag
-	} else { // Git names its agent only if the advertisement does.
-		request.IgnoresRedirect = commands.NamesAgent && request.Stamp.IsZero() && (e.request.mayBeResent || e.request.isConnectionStamped)
+		e.request.decodeVersion4Echo(commands, request)
+	} else {
+		e.request.decodeEcho(commands, request)
 	}
 	return request
 }
@@ -119,7 +119,7 @@ func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushReques
 	}
 	e.recordRejection(result)
 	buffer := getBuffer()
-	buffer.data = protocol.AppendPushReport(buffer.data, commands, result)
+	buffer.data = e.appendReport(buffer.data, commands, result)
 	// The report ends the command, and closing first saves packets.
 	return e.sendBuffer(ctx, Header{ContentType: PushResultType, CloseConnection: true}, buffer)
 }

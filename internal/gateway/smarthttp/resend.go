@@ -72,8 +72,8 @@ func (e *exchange) redirectToStamp(stamp model.PushStamp) {
 	e.response.Begin(Header{StatusCode: http.StatusFound, ContentType: "text/plain", Fields: []Field{{"Location", location}}})
 }
 
-// isBesideRelease06eae7c reports whether nodes of that release may serve a part of a push. They apply no repetition by a push
-// that echoes the capability `agent` or has model.UnmatchedTag, and they expect its advertisement to end the connection.
+// isBesideRelease06eae7c reports whether nodes of that release may serve a part of a push. They know no stamps,
+// and expect an advertisement to end its connection.
 func (s *Service) isBesideRelease06eae7c() bool {
 	return s.Directory.GetClusterVersion() < model.ClusterVersion5
 }

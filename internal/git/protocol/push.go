@@ -54,7 +54,7 @@ type PushRequest struct {
 	// FromShallow is set if the client sent shallow lines.
 	FromShallow bool
 	// The capabilities that the client requested.
-	Atomic, ReportStatus, ReportsOptions, SideBand, Quiet, NamesAgent bool
+	Atomic, ReportStatus, ReportsOptions, SideBand, Quiet, NamesAgent, NamesFormat bool
 
 	// AdmittedObjects holds the ids of every AdmitObjectsOption. OptionError is set if one is malformed.
 	AdmittedObjects []object.ID
@@ -147,6 +147,7 @@ func (r *PushRequest) parseCapabilities(capabilities []byte) {
 			r.hasOptions = true
 		default:
 			r.NamesAgent = r.NamesAgent || bytes.HasPrefix(capability, []byte("agent="))
+			r.NamesFormat = r.NamesFormat || bytes.HasPrefix(capability, []byte("object-format="))
 		}
 	}
 }

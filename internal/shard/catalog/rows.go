@@ -33,7 +33,7 @@ const (
 	importTable            = "I" // key and nonce of an import -> importRow
 	derivationTable        = "k" // issuing token id, derived token id -> numberRow (unused)
 	labelTable             = "l" // KEY=VALUE, NUL, name -> numberRow (unused)
-	pushRecordTable        = "L" // repository id, token id, key -> PushRecord
+	pushRecordTable        = "L" // repository id or zero, token id, key -> PushRecord
 	housekeepingTable      = "m" // time of a garbage mark or 0, repository id -> numberRow (log index of the last request)
 	nameTable              = "n" // name -> model.RepoID
 	restorableTable        = "o" // name, NUL, ^DeletedIndex -> model.RepoID
@@ -79,7 +79,7 @@ type Tombstone struct {
 	Epochs       model.EpochStarts `msg:"e,omitempty"`
 }
 
-// Pusher shows whether a token has pushed to an earlier repository of a name. Only release 06eae7c reads its tag and sequence numbers.
+// Pusher shows whether a token has pushed to an earlier repository of a name. It also has its pushdedup.TagState.
 type Pusher struct {
 	// The tag and the sequence numbers are those of Repo in Epoch.
 	Epoch model.RecoveryEpoch `msg:"e"`

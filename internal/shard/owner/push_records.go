@@ -9,7 +9,7 @@ import (
 )
 
 // This file stores each pushdedup.Record as a catalog.PushRecord. An accepted push by a repository token has none,
-// unless it is a landing.
+// unless it is a landing or ignores a redirect.
 
 // isRepositoryToken reports whether token is valid for only one repository, so that no later one of its name accepts it.
 func isRepositoryToken(token model.TokenID) bool { return token.Shard() != model.SystemShard }
@@ -18,9 +18,13 @@ func (l leader) newPushStep(state *pushdedup.State, target *shardapi.Target) mod
 	return model.PushStep{Name: target.Name, Token: state.Token, Epoch: model.GetRecoveryEpoch(l.term), Repo: state.Repo, Seq: state.Seq}
 }
 
-func (l leader) isNameReused(c *catalog.Catalog, repository *model.Repository, target *shardapi.Target) bool {
-	step := model.PushStep{Name: target.Name, Token: target.TokenID, Epoch: model.GetRecoveryEpoch(l.term), Repo: repository.State.ID}
-	return !isRepositoryToken(step.Token) && c.GetPusher(&step).OtherPushExpiresAt != 0
+// readPusher completes state, whose Records are nil unless mayHaveRecords is true.
+func (l leader) readPusher(c *catalog.Catalog, state *pushdedup.State, target *shardapi.Target) {
+	if state.Records != nil {
+		pusher := c.GetPusher(new(l.newPushStep(state, target)))
+		state.IsNameReused = !isRepositoryToken(state.Token) && pusher.OtherPushExpiresAt != 0
+		state.TagState = pushdedup.TagState{Tag: pusher.Tag, Seq: pusher.TagSeq}
+	}
 }
 
 // mayHaveRecords saves most pushes all but one read of the catalog.
@@ -68,6 +72,10 @@ func listPushRecords(c *catalog.Catalog, state *pushdedup.State, push *pushdedup
 	return records
 }
 
+func hasTagRecord(c *catalog.Catalog, target *shardapi.Target, push *pushdedup.Push) bool {
+	return push.IgnoresRedirect && c.GetPushRecord(model.RepoID{}, target.TokenID, push.ComputeTagKey(target.Name)) != nil
+}
+
 // addPushSteps adds to command what must be committed with result, the decision of write.
 func (l leader) addPushSteps(command *catalog.Command, write *queuedWrite, result *model.PushResult) {
 	checked := write.checked
@@ -77,13 +85,28 @@ func (l leader) addPushSteps(command *catalog.Command, write *queuedWrite, resul
 	push, state := &checked.push, &checked.state
 	step := l.newPushStep(state, &write.call.Request.Target)
 	isAccepted := len(pushdedup.ListRejected(push.Updates, result)) < len(push.Updates)
+	if isAccepted {
+		addTagStep(command, step, state.AdvanceTag(push))
+	}
 	if isAccepted && state.IsBesideOldOwners || !isRepositoryToken(state.Token) && (isAccepted || push.MayBeResent) { // The step updates a catalog.Pusher.
 		step.Key, step.FirstSeq = push.ComputeUpdatesKey(), state.Seq
 		command.PushSteps = append(command.PushSteps, step)
 	}
 	l.addRecords(command, step, state.ListRecords(push, result))
+	if !state.IsAtRecordLimit && push.NeedsTagRecord(result) {
+		// The zero repository id holds the records that outlast a repository.
+		nameStep := model.PushStep{Token: step.Token, Epoch: step.Epoch}
+		l.addRecords(command, nameStep, []pushdedup.Record{{Key: push.ComputeTagKey(step.Name)}})
+	}
 	if push.IgnoresRedirect {
 		l.getPendingStamps(state).RecordResult(push, result)
+	}
+}
+
+func addTagStep(command *catalog.Command, step model.PushStep, next pushdedup.TagState) {
+	if next.Tag != model.NoTag {
+		step.Tag, step.TagSeq = next.Tag, next.Seq
+		command.PushSteps = append(command.PushSteps, step)
 	}
 }
 
@@ -107,7 +130,10 @@ func (l leader) addRecords(command *catalog.Command, step model.PushStep, record
 
 func (l leader) newRedirectCommand(write *queuedWrite) *catalog.Command {
 	command := new(catalog.Command)
-	l.addRecords(command, l.newPushStep(&write.checked.state, &write.call.Request.Target), []pushdedup.Record{pushdedup.NewRedirectRecord()})
+	state := &write.checked.state
+	step := l.newPushStep(state, &write.call.Request.Target)
+	addTagStep(command, step, state.SkipTag(&write.checked.push))
+	l.addRecords(command, step, []pushdedup.Record{pushdedup.NewRedirectRecord()})
 	return command
 }
 

@@ -2,12 +2,12 @@ package owner
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/maypok86/otter/v2"
 
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
@@ -51,12 +51,18 @@ type termToken struct {
 type pendingStampCache = otter.Cache[termToken, *pushdedup.PendingStamps]
 
 func newPendingStampCache() *pendingStampCache {
-	const entryBytes = 1 << 10
-	return otter.Must(&otter.Options[termToken, *pushdedup.PendingStamps]{MaximumSize: int(quota.ResendCache.GetBytes() / 4 / entryBytes)})
+	return otter.Must(&otter.Options[termToken, *pushdedup.PendingStamps]{
+		MaximumWeight: uint64(quota.ResendCache.GetBytes() / 4),
+		Weigher:       func(_ termToken, pending *pushdedup.PendingStamps) uint32 { return uint32(pending.EstimateBytes()) },
+	})
+}
+
+func (l leader) getTermToken(state *pushdedup.State) termToken {
+	return termToken{termRepository{l.term, state.Repo}, state.Token}
 }
 
 func (l leader) getPendingStamps(state *pushdedup.State) *pushdedup.PendingStamps {
-	pending, _ := l.service.pendingStamps.SetIfAbsent(termToken{termRepository{l.term, state.Repo}, state.Token}, new(pushdedup.PendingStamps))
+	pending, _ := l.service.pendingStamps.SetIfAbsent(l.getTermToken(state), new(pushdedup.PendingStamps))
 	return pending
 }
 
@@ -76,6 +82,7 @@ func describePush(request *shardapi.PushRequest) pushdedup.Push {
 	return pushdedup.Push{
 		Updates: request.Updates, Atomic: request.Atomic, Stamp: request.Stamp, ConnectionStamp: request.ConnectionStamp,
 		MayBeResent: request.MayBeResent || request.HasMarker, IsBare: request.IsBare, IgnoresRedirect: request.IgnoresRedirect,
+		Tag: request.Tag,
 	}
 }
 
@@ -129,8 +136,8 @@ func (l leader) stampAdvertisement(ctx context.Context, id model.RepoID, call *s
 		}
 		response.Index, state = c.GetAppliedIndex(), l.newDedupState(ctx, repository, call.Target.TokenID)
 		if !call.Client.IsStamped {
-			state.IsNameReused = l.isNameReused(c, repository, &call.Target)
 			state.Records = listRefRecords(c, &state)
+			l.readPusher(c, &state, &call.Target)
 		}
 		return nil
 	})
@@ -138,22 +145,32 @@ func (l leader) stampAdvertisement(ctx context.Context, id model.RepoID, call *s
 		return err
 	}
 	advertisement := &response.Advertisement
-	advertisement.Stamp = model.PushStamp{Repo: id, Seq: state.Seq, Nonce: rand.Uint64()}
-	if state.IsBesideOldOwners {
-		// Gateways of release 06eae7c answer a stamped push with 400, so only a push that may fail anyway is redirected.
-		// Its owners refuse every repetition by a push with the marker, and after many events every push.
-		advertisement.NeedsStamp = state.RequiresStamp()
-		advertisement.AllowsMarker = !state.HasRewind || !advertisement.NeedsStamp
-		return nil
+	advertisement.Stamp = model.NewPushStamp(id, state.Seq, state.TagState.GetTag())
+	advertisement.NeedsStamp, err = state.NeedsStamp(call.Client.IsForwarded || state.IsBesideOldOwners)
+	if advertisement.NeedsStamp && err == nil {
+		advertisement.Stamp, err = l.issuePendingStamp(&state)
 	}
-	advertisement.NeedsStamp, err = state.NeedsStamp(call.Client.IsForwarded)
-	if advertisement.NeedsStamp {
-		l.getPendingStamps(&state).AddStamp(advertisement.Stamp)
+	if state.IsBesideOldOwners { // Gateways of release 06eae7c answer a stamped URL with 400, so the push borrows its stamp.
+		advertisement.AllowsMarker, advertisement.NeedsStamp = !advertisement.NeedsStamp, false
+		if call.Client.EchoesTag && advertisement.Format == object.SHA1 {
+			advertisement.Tag = advertisement.Stamp.GetTag()
+		}
 	}
 	if state.HasRewind {
 		l.updateHistory(id, nil)
 	}
 	return err
+}
+
+func (l leader) issuePendingStamp(state *pushdedup.State) (model.PushStamp, error) {
+	tag, err := state.SelectTag()
+	if err != nil {
+		return model.PushStamp{}, err
+	}
+	stamp, pending := model.NewPushStamp(state.Repo, state.Seq, tag), l.getPendingStamps(state)
+	pending.AddStamp(stamp)
+	l.service.pendingStamps.Set(l.getTermToken(state), pending) // This updates its weight.
+	return stamp, nil
 }
 
 // dropCopies answers the writes of batch that may have been applied to repository, and returns the others.
@@ -190,14 +207,19 @@ func (l leader) isPossibleCopy(repository *model.Repository, write *queuedWrite)
 		return false, nil
 	}
 	checked := &checkedPush{push: describePush(request), state: l.newDedupState(l.ctx, repository, request.Target.TokenID)}
+	if checked.state.IsBesideOldOwners && request.Stamp.IsZero() && request.ConnectionStamp.IsZero() && !request.HasMarker && !request.IsBare {
+		// See stampAdvertisement. Only git echoes the marker, so other clients also lack it if they need no stamp.
+		checked.push.IgnoresRedirect = request.Tag != model.NoTag || checked.state.HasRewind || !isRepositoryToken(checked.state.Token)
+	}
 	if write.checked != nil { // A batch that exceeds the quota is decided again.
-		checked.push.PendingStamp = write.checked.push.PendingStamp
-	} else if request.IgnoresRedirect || !request.Stamp.IsZero() {
-		checked.push.PendingStamp = l.getPendingStamps(&checked.state).TakeStamp(&checked.push)
+		checked.push = write.checked.push
+	} else if checked.push.IgnoresRedirect || !request.Stamp.IsZero() {
+		l.getPendingStamps(&checked.state).TakeStamp(&checked.push)
 	}
 	err := l.replica.ViewCatalog(func(c *catalog.Catalog) error {
-		checked.state.IsNameReused = l.isNameReused(c, repository, &request.Target)
 		checked.state.Records = listPushRecords(c, &checked.state, &checked.push)
+		checked.state.HasTagRecord = hasTagRecord(c, &request.Target, &checked.push)
+		l.readPusher(c, &checked.state, &request.Target)
 		checked.state.IsAtRecordLimit = checked.state.Records != nil && c.GetPushRecordUsage(checked.state.Token) >= l.computeRecordLimit(repository)
 		return nil
 	})
@@ -256,6 +278,7 @@ func (l leader) finishPush(ctx context.Context, write *queuedWrite, response *sh
 	repository, err := l.replica.GetLiveRepository(checked.state.Repo)
 	if err == nil {
 		state := l.newDedupState(ctx, repository, checked.state.Token)
+		state.HasTagRecord = checked.state.HasTagRecord
 		state.Records, state.IsAtRecordLimit = checked.state.Records, checked.state.IsAtRecordLimit
 		mayHaveApplied, err = state.MayHaveApplied(push, &result)
 	}

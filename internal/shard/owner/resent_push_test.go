@@ -51,7 +51,17 @@ func (p gitPusher) requireCopy(request shardapi.PushRequest) {
 	for _, transmission := range []shardapi.PushRequest{request, resend(request)} {
 		require.Contains(p.node.t, p.sendPush(transmission), protocol.PossibleCopyReason)
 	}
-	require.Equal(p.node.t, seq, p.node.getState(p.target).Seq)
+	// A compaction also advances the sequence number, but updates no ref.
+	repository := requireCall(p.node, shardapi.Get, &p.target)
+	state := p.node.waitForLeader(repository.State.ID.Shard()).newDedupState(p.node.t.Context(), repository, p.target.TokenID)
+	for seq < state.Seq {
+		events, lastSeq, err := state.ReadEvents(seq, state.Seq)
+		require.NoError(p.node.t, err)
+		for _, event := range events {
+			require.Empty(p.node.t, event.Updates)
+		}
+		seq = lastSeq
+	}
 }
 
 func (p gitPusher) withNewToken() gitPusher {

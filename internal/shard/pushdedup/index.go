@@ -13,9 +13,11 @@ type updateIndex struct {
 	applied map[uint64]uint64
 	refs    map[uint64]refState
 	// leavingTokens has an entry for each value that a ref has left, with the tokens that did so since it last had it.
-	leavingTokens map[uint64][]model.TokenID
-	// returnedValues has, for each token, the values that it took a ref from and to which the ref then returned, with the ref's key.
-	returnedValues map[model.TokenID]map[uint64]uint64
+	leavingTokens map[uint64][]advance
+	// returnedValues has, for each token, the values that it took a ref from and to which the ref then returned.
+	returnedValues map[model.TokenID]map[uint64]refReturn
+	// undoneSeqs has each token's last update whose ref then returned to its old value, or was rewound.
+	undoneSeqs map[model.TokenID]uint64
 	// undoneRefs has, for each token, the keys of the refs that it advanced and that were then rewound, with its first such update.
 	undoneRefs map[model.TokenID]map[uint64]uint64
 }
@@ -26,6 +28,10 @@ type refState struct {
 	advances []advance
 }
 
+// refReturn says that the ref with refKey returned to a value at seq.
+type refReturn struct{ refKey, seq uint64 }
+
+// advance is an update by token.
 type advance struct {
 	token model.TokenID
 	seq   uint64
@@ -33,18 +39,20 @@ type advance struct {
 
 func newUpdateIndex(afterSeq uint64) *updateIndex {
 	return &updateIndex{
-		afterSeq: afterSeq, applied: map[uint64]uint64{}, refs: map[uint64]refState{}, leavingTokens: map[uint64][]model.TokenID{},
-		returnedValues: map[model.TokenID]map[uint64]uint64{}, undoneRefs: map[model.TokenID]map[uint64]uint64{},
+		afterSeq: afterSeq, applied: map[uint64]uint64{}, refs: map[uint64]refState{}, leavingTokens: map[uint64][]advance{},
+		returnedValues: map[model.TokenID]map[uint64]refReturn{}, undoneRefs: map[model.TokenID]map[uint64]uint64{},
+		undoneSeqs: map[model.TokenID]uint64{},
 	}
 }
 
 // addUpdate takes constant amortized time, because each token that it appends to a list is removed at most once.
 func (x *updateIndex) addUpdate(update pastUpdate) {
 	x.applied[update.updateHash] = update.seq
-	x.leavingTokens[update.oldValue] = append(x.leavingTokens[update.oldValue], update.token)
+	x.leavingTokens[update.oldValue] = append(x.leavingTokens[update.oldValue], advance{update.token, update.seq})
 	if tokens := x.leavingTokens[update.newValue]; len(tokens) > 0 {
-		for _, token := range tokens {
-			putNested(x.returnedValues, token, update.newValue, update.refKey)
+		for _, undone := range tokens {
+			putNested(x.returnedValues, undone.token, update.newValue, refReturn{update.refKey, update.seq})
+			x.undoneSeqs[undone.token] = max(x.undoneSeqs[undone.token], undone.seq)
 		}
 		x.leavingTokens[update.newValue] = nil
 	}
@@ -53,6 +61,7 @@ func (x *updateIndex) addUpdate(update pastUpdate) {
 	if update.isRewind {
 		for _, undone := range ref.advances {
 			putNested(x.undoneRefs, undone.token, update.refKey, cmp.Or(x.undoneRefs[undone.token][update.refKey], undone.seq))
+			x.undoneSeqs[undone.token] = max(x.undoneSeqs[undone.token], undone.seq)
 		}
 		ref.rewindSeq, ref.advances = update.seq, nil
 	} else {
@@ -70,8 +79,8 @@ func putNested[V any](byToken map[model.TokenID]map[uint64]V, token model.TokenI
 
 // canRepeatUpdate reports whether a ref has the old id of an update that token has made.
 func (x *updateIndex) canRepeatUpdate(token model.TokenID) bool {
-	for value, refKey := range x.returnedValues[token] {
-		if x.refs[refKey].value == value {
+	for value, returned := range x.returnedValues[token] {
+		if x.refs[returned.refKey].value == value {
 			return true
 		}
 	}

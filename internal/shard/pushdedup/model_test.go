@@ -48,6 +48,11 @@ type modelRepository struct {
 	records         map[model.TokenID]map[uint64]Record
 	history         *History
 	readCount       int
+	tagStates       map[model.TokenID]TagState
+	// tagKeys has the tag records, which pass to the next repository of the name.
+	tagKeys map[uint64]bool
+	// echoesTag is set if the clients with a credential helper echo the tag.
+	echoesTag bool
 	// pending is nil unless the clients have a credential helper.
 	pending map[model.TokenID]*PendingStamps
 	// pushers has the tokens that pushed to this repository, and earlierPushers those that pushed to an earlier one of its name.
@@ -57,13 +62,14 @@ type modelRepository struct {
 func newModelRepository() *modelRepository {
 	return &modelRepository{
 		id: model.NewRepoID(1), refs: map[string]object.ID{}, records: map[model.TokenID]map[uint64]Record{}, history: new(History),
-		pushers: map[model.TokenID]bool{}, earlierPushers: map[model.TokenID]bool{},
+		pushers: map[model.TokenID]bool{}, earlierPushers: map[model.TokenID]bool{}, tagStates: map[model.TokenID]TagState{},
+		tagKeys: map[uint64]bool{}, echoesTag: true,
 	}
 }
 
 func (r *modelRepository) getState(token model.TokenID) *State {
 	return &State{
-		Repo: r.id, Seq: uint64(len(r.events)), Token: token, HasRewind: r.hasRewind, IsNameReused: r.earlierPushers[token],
+		Repo: r.id, Seq: uint64(len(r.events)), Token: token, HasRewind: r.hasRewind, IsNameReused: r.earlierPushers[token], TagState: r.tagStates[token],
 		IsAtRecordLimit: r.isAtRecordLimit, Records: maps.Clone(r.records[token]), GetHistory: func() *History { return r.history },
 		ReadEvents: func(afterSeq, untilSeq uint64) ([]model.RefEvent, uint64, error) {
 			if r.readCount++; afterSeq < r.expiredSeq {
@@ -79,9 +85,16 @@ func (r *modelRepository) getState(token model.TokenID) *State {
 func (r *modelRepository) beginCommand(t *testing.T, token model.TokenID, isForwarded bool, updates ...model.RefUpdate) Push {
 	needsStamp, err := r.getState(token).NeedsStamp(isForwarded)
 	require.NoError(t, err)
-	push, stamp := Push{Updates: updates, MayBeResent: isForwarded}, model.PushStamp{Repo: r.id, Seq: uint64(len(r.events)), Nonce: rand.Uint64()}
+	tag := model.TagOffered
+	if needsStamp {
+		tag, err = r.getState(token).SelectTag()
+		require.NoError(t, err)
+	}
+	push, stamp := Push{Updates: updates, MayBeResent: isForwarded}, model.NewPushStamp(r.id, uint64(len(r.events)), tag)
 	if needsStamp && r.pending != nil {
-		push.IgnoresRedirect = true
+		if push.IgnoresRedirect = true; r.echoesTag {
+			push.Tag = tag
+		}
 		r.getPending(token).AddStamp(stamp)
 	} else if needsStamp {
 		push.Stamp = stamp
@@ -155,7 +168,9 @@ func (r *modelRepository) putRecords(token model.TokenID, records ...Record) {
 
 func (r *modelRepository) decidePush(t *testing.T, token model.TokenID, push Push) (_ outcome, hasChanges bool) {
 	state := r.getState(token)
-	push.PendingStamp = r.getPending(token).TakeStamp(&push)
+	r.getPending(token).TakeStamp(&push)
+	tagKey := push.ComputeTagKey(fmt.Sprint(token))
+	state.HasTagRecord = r.tagKeys[tagKey]
 	verdict, err := state.CheckPush(&push)
 	require.NoError(t, err)
 	changes, result := r.evaluatePush(&push)
@@ -163,16 +178,21 @@ func (r *modelRepository) decidePush(t *testing.T, token model.TokenID, push Pus
 	if verdict == MayBeDuplicate || verdict == MayOnlyReject && !isRejected {
 		if push.Stamp.IsZero() {
 			r.putRecords(token, NewRedirectRecord())
+			r.tagStates[token] = cmp.Or(state.SkipTag(&push), r.tagStates[token])
 		}
 		return unknown, false
 	}
 	r.pushers[token] = r.pushers[token] || !isRejected || push.MayBeResent
 	r.putRecords(token, state.ListRecords(&push, &result)...)
+	if push.NeedsTagRecord(&result) {
+		r.tagKeys[tagKey] = r.tagKeys[tagKey] || !r.isAtRecordLimit
+	}
 	r.getPending(token).RecordResult(&push, &result)
 	if len(changes) > 0 {
 		r.commitChanges(token, changes...)
 	}
 	if !isRejected {
+		r.tagStates[token] = cmp.Or(state.AdvanceTag(&push), r.tagStates[token])
 		return accepted, len(changes) > 0
 	}
 	mayHaveApplied, err := state.MayHaveApplied(&push, &result)
@@ -217,7 +237,7 @@ func TestRule_randomTransmissionsAreAppliedAtMostOnce(t *testing.T) {
 		for step := range 120 {
 			description := fmt.Sprintf("seed %d, step %d", seed, step)
 			if hasHelper && r.pending == nil {
-				r.pending = map[model.TokenID]*PendingStamps{}
+				r.pending, r.echoesTag = map[model.TokenID]*PendingStamps{}, seed%5 != 1
 			}
 			var newest *modelCommand
 			if len(commands) > 0 {
@@ -259,6 +279,9 @@ func TestRule_randomTransmissionsAreAppliedAtMostOnce(t *testing.T) {
 				r.expiredSeq, r.history, newest.isUndisturbed = max(r.expiredSeq, random.Uint64N(uint64(len(r.events)+1))), new(History), false
 			default: // The name is deleted and created again.
 				next := newModelRepository()
+				for key := range r.tagKeys { // A token that reaches the next repository has no limit of records.
+					next.tagKeys[key] = true
+				}
 				for _, token := range tokens {
 					next.earlierPushers[token] = r.earlierPushers[token] || r.pushers[token]
 				}

@@ -16,7 +16,7 @@ import (
 //   - The key of a ref: the token can repeat a push with one of those records once the ref is rewound after FirstSeq.
 //     Unless FirstSeq is 0, all its landings on the ref since then have a record.
 //   - redirectKey: the token can repeat such a push at any time.
-//   - overflowKey: landings since FirstSeq have no record, because the token was at its limit.
+//   - overflowKey: landings since FirstSeq, or tags, have no record, because the token was at its limit.
 type Record struct {
 	Key, FirstSeq uint64
 	IsRejected    bool
@@ -85,12 +85,19 @@ func (p *Push) ListKeys() []uint64 {
 	if len(keys) > 0 {
 		keys = append(keys, overflowKey, p.ComputeUpdatesKey(), p.computeLandingKey(p.Stamp))
 	}
+	if p.IgnoresRedirect {
+		keys = append(keys, overflowKey)
+	}
 	return append(keys, p.computeRejectionKey())
 }
 
 // ListRecords returns the records that must be committed before result is reported, and before the next push is checked.
 func (s *State) ListRecords(push *Push, result *model.PushResult) []Record {
-	return append(s.listLandingRecords(push, result), s.listRejectionRecords(push, result)...)
+	records := append(s.listLandingRecords(push, result), s.listRejectionRecords(push, result)...)
+	if s.IsAtRecordLimit && push.NeedsTagRecord(result) {
+		records = append(records, Record{Key: overflowKey, FirstSeq: s.Seq})
+	}
+	return records
 }
 
 func (s *State) listLandingRecords(push *Push, result *model.PushResult) []Record {

@@ -10,7 +10,7 @@
 //
 // All transmissions of a push have one stamp, which precedes the event of the one that is applied first, so rule 2
 // refuses the others. If the events after the stamp have expired, the push is refused too. Safety needs only rule 2.
-// Rule 1 lets a deliberate repetition pass it.
+// Rule 1 lets a deliberate repetition pass it. Some clients post to the first URL: see tag.go.
 //
 // A Record stands for a decision that the ref events do not show. The package reads no clock and does no I/O of its own.
 // See journal/design/push-stamps.md.
@@ -37,23 +37,26 @@ type Push struct {
 	// ConnectionStamp is that of the advertisement which preceded the push on its connection. A proxy that pools
 	// connections could give a duplicate a later one, so it shortens the search of the retained events only with IgnoresRedirect.
 	ConnectionStamp model.PushStamp
-	// IgnoresRedirect is set if the push has no Stamp, but echoes a capability that only a stamped advertisement offers.
+	// IgnoresRedirect is set if the push has no Stamp, but echoes the capabilities of a stamped advertisement.
 	// Git does that if a credential helper has supplied its token.
 	IgnoresRedirect bool
-	// PendingStamp is the result of PendingStamps.TakeStamp. It may be that of another command, so it never shortens that search.
-	PendingStamp model.PushStamp
+	// Tag is what such a push echoes of its stamp. It matches ConnectionStamp, if that is set.
+	Tag model.AdvertisementTag
+	// PendingStamp is set by PendingStamps.TakeStamp. FollowsRejections is set if no push was rejected since it was issued.
+	PendingStamp      model.PushStamp
+	FollowsRejections bool
 	// MayBeResent is set unless this is known to be the first transmission.
 	MayBeResent bool
 	// IsBare is set for a request of a program that is no Git client, and follows no advertisement.
 	IsBare bool
 }
 
-// getStamp returns the stamp after which another transmission of p can have been applied.
-func (p *Push) getStamp() model.PushStamp {
-	if p.IgnoresRedirect {
-		return p.ConnectionStamp
+// getStamp returns the stamp after which another transmission of push can have been applied.
+func (s *State) getStamp(push *Push) model.PushStamp {
+	if push.IgnoresRedirect {
+		return s.borrowStamp(push)
 	}
-	return p.Stamp
+	return push.Stamp
 }
 
 // State is the committed state of one repository, as it concerns Token.
@@ -70,7 +73,10 @@ type State struct {
 	// IsBesideOldOwners is set while an owner of release 06eae7c may decide the next push.
 	IsBesideOldOwners bool
 	// Records has those of ListKeys for a push, and those below IdentityKeyStart for NeedsStamp.
-	Records map[uint64]Record
+	Records  map[uint64]Record
+	TagState TagState
+	// HasTagRecord is set if the record of Push.ComputeTagKey exists.
+	HasTagRecord bool
 	// GetHistory returns the cached history of Repo, which may be empty.
 	GetHistory func() *History
 	ReadEvents EventReader
@@ -116,14 +122,14 @@ func (s *State) CheckPush(push *Push) (Verdict, error) {
 			return MayBeDuplicate, nil
 		}
 	}
-	if s.IsNameReused && push.getStamp().IsZero() && !push.IsBare {
+	if s.IsNameReused && s.getStamp(push).IsZero() && !push.IsBare {
 		return MayBeDuplicate, nil
 	}
 	isDuplicate := false
-	if (s.HasRewind || !push.getStamp().IsZero()) && push.getStamp().Seq < s.Seq {
-		afterSeq := push.getStamp().Seq
-		if push.getStamp().IsZero() {
-			afterSeq = min(s.getAdvertisedSeq(push), s.Seq-min(s.Seq, maxHistoryEffects))
+	if (s.HasRewind || !push.Stamp.IsZero()) && s.getStamp(push).Seq < s.Seq {
+		afterSeq := s.getRequiredSeq(push)
+		if afterSeq == s.Seq && cmp.Or(push.ConnectionStamp, push.PendingStamp).IsZero() { // No advertisement bounds the search.
+			afterSeq -= min(s.Seq, maxHistoryEffects)
 		}
 		err := s.viewHistory(push, afterSeq, func(index *updateIndex) {
 			isDuplicate = index.afterSeq > s.getRequiredSeq(push) || s.hasOriginal(index, push, push.Updates) || s.hasUndoneLanding(index, push)
@@ -135,7 +141,7 @@ func (s *State) CheckPush(push *Push) (Verdict, error) {
 	switch {
 	case isDuplicate:
 		return MayBeDuplicate, nil
-	case !push.PendingStamp.IsZero(): // It follows every rejection that such a client was told of.
+	case push.FollowsRejections:
 		return MayApply, nil
 	case s.Records[push.computeRejectionKey()].IsRejected:
 		return MayOnlyReject, nil
@@ -155,6 +161,9 @@ func (s *State) getAdvertisedSeq(push *Push) uint64 {
 
 // getRequiredSeq returns a sequence number at which no other transmission of push had been applied.
 func (s *State) getRequiredSeq(push *Push) uint64 {
+	if s.hasUsedTag(push) {
+		return 0
+	}
 	if push.MayBeResent {
 		return cmp.Or(push.Stamp, push.PendingStamp).Seq
 	}
@@ -164,8 +173,14 @@ func (s *State) getRequiredSeq(push *Push) uint64 {
 // hasOriginal reports whether the token has made one of the compare-and-swaps suspects after the stamp of push.
 // Of an atomic push it must have made all.
 func (s *State) hasOriginal(index *updateIndex, push *Push, suspects []model.RefUpdate) bool {
+	stampSeq := s.getStamp(push).Seq
 	isApplied := func(update model.RefUpdate) bool {
-		return isSwap(update) && index.applied[hashUpdate(s.Token, update)] > push.getStamp().Seq
+		appliedSeq := index.applied[hashUpdate(s.Token, update)]
+		if push.IgnoresRedirect && appliedSeq != 0 { // Rule 2 of tag.go.
+			returnSeq := index.returnedValues[s.Token][hashRefValue(update.Name, update.Old)].seq
+			return isSwap(update) && (returnSeq <= appliedSeq || returnSeq > stampSeq)
+		}
+		return isSwap(update) && appliedSeq > stampSeq
 	}
 	isMissing := func(update model.RefUpdate) bool { return isSwap(update) && !isApplied(update) }
 	return slices.ContainsFunc(suspects, isApplied) && (!push.Atomic || !slices.ContainsFunc(push.Updates, isMissing))
@@ -175,10 +190,10 @@ func (s *State) hasOriginal(index *updateIndex, push *Push, suspects []model.Ref
 // Without a rewind, the branch has the landed commits, and a duplicate changes nothing.
 func (s *State) hasUndoneLanding(index *updateIndex, push *Push) bool {
 	// Release 06eae7c ignores stamps, and has recorded some landings only as events.
-	mayLackRecord := push.getStamp().IsZero() && push.ConnectionStamp.IsZero() && !push.IsBare
+	mayLackRecord := s.getStamp(push).Seq == 0 && push.ConnectionStamp.IsZero() && !push.IsBare
 	for _, branchKey := range push.listBranchKeys() {
 		for _, key := range []uint64{push.computeLandingKey(push.Stamp), push.ComputeUpdatesKey(), overflowKey} {
-			if record, found := s.Records[key]; found && index.refs[branchKey].rewindSeq > max(record.FirstSeq, push.getStamp().Seq) {
+			if record, found := s.Records[key]; found && index.refs[branchKey].rewindSeq > max(record.FirstSeq, s.getStamp(push).Seq) {
 				return true
 			}
 		}
@@ -201,7 +216,7 @@ func (s *State) MayHaveApplied(push *Push, result *model.PushResult) (mayHaveApp
 			return true, nil
 		}
 	}
-	if !slices.ContainsFunc(rejected, isSwap) || push.getStamp().Seq >= s.Seq {
+	if !slices.ContainsFunc(rejected, isSwap) || push.Stamp.Seq >= s.Seq {
 		return false, nil
 	}
 	err = s.viewHistory(push, s.getAdvertisedSeq(push), func(index *updateIndex) {

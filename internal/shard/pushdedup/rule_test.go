@@ -143,31 +143,101 @@ func TestState_CheckPush_servesAClientWithACredentialHelper(t *testing.T) {
 	r.requireOutcome(t, accepted, push)
 }
 
-// Its POST has no stamp, so behind a proxy it equals the copy of the first push.
-func TestState_CheckPush_appliesAForwardedRepetitionWithACredentialHelper(t *testing.T) {
-	t.Parallel()
+func newHelperRepository() *modelRepository {
 	r := newModelRepository()
 	r.pending = map[model.TokenID]*PendingStamps{}
-	r.requireOutcome(t, accepted, r.beginCommand(t, pusher, true, takeLock))
-	r.commitChanges(other, releaseLock)
+	return r
+}
+
+// Each tag distinguishes one repetition from the duplicates of all earlier pushes.
+func TestState_CheckPush_appliesForwardedRepetitionsWithACredentialHelper(t *testing.T) {
+	t.Parallel()
+	r := newHelperRepository()
+	var originals []Push
+	for range 3 {
+		push := r.beginCommand(t, pusher, true, takeLock)
+		r.beginCommand(t, pusher, true)
+		for _, original := range originals {
+			r.requireOutcome(t, unknown, original)
+		}
+		r.requireOutcome(t, accepted, push)
+		r.commitChanges(other, releaseLock)
+		originals = append(originals, push)
+	}
 	actual, _ := r.decidePush(t, pusher, r.beginCommand(t, pusher, true, takeLock))
-	knownbug.ExpectFailure(t, "behind a proxy, git with a credential helper cannot repeat an update", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "behind a proxy, git with a credential helper can repeat an update only twice a day", func(t require.TestingT) {
 		require.Equal(t, accepted, actual)
 	})
 }
 
 func TestState_CheckPush_refusesAnExpiredCopyBesideADryRunWithACredentialHelper(t *testing.T) {
 	t.Parallel()
-	r := newModelRepository()
-	r.pending = map[model.TokenID]*PendingStamps{}
-	r.putRecords(pusher, NewRedirectRecord())
-	original := r.beginCommand(t, pusher, true, takeLock)
-	r.requireOutcome(t, accepted, original)
+	for _, echoesTag := range []bool{false, true} {
+		r := newHelperRepository()
+		r.echoesTag = echoesTag
+		r.putRecords(pusher, NewRedirectRecord())
+		original := r.beginCommand(t, pusher, true, takeLock)
+		r.requireOutcome(t, accepted, original)
+		r.commitChanges(other, releaseLock)
+		r.addEffects(3 * maxHistoryEffects)
+		for range 2 {
+			r.beginCommand(t, pusher, true)
+			r.requireOutcome(t, unknown, original)
+		}
+		r.tagStates = map[model.TokenID]TagState{pusher: {original.Tag, uint64(len(r.events))}}
+		r.beginCommand(t, pusher, true)
+		r.requireOutcome(t, unknown, original)
+	}
+}
+
+func TestState_CheckPush_appliesAPushThatOverlapsARejectionOfItsToken(t *testing.T) {
+	t.Parallel()
+	r := newHelperRepository()
+	r.commitChanges(other, takeLock)
 	r.commitChanges(other, releaseLock)
-	r.addEffects(3 * maxHistoryEffects)
-	r.beginCommand(t, pusher, true)
-	actual, _ := r.decidePush(t, pusher, original)
-	knownbug.ExpectFailure(t, "with a credential helper, a copy that is older than the events can be applied", func(t require.TestingT) {
-		require.Equal(t, unknown, actual)
+	r.addEffects(2 * maxHistoryEffects)
+	push := r.beginCommand(t, pusher, true, takeLock)
+	r.requireOutcome(t, rejected, r.beginCommand(t, pusher, true, model.RefUpdate{Name: "refs/tags/15000", New: commitIDs[2]}))
+	r.requireOutcome(t, accepted, push)
+}
+
+// A proxy without a forwarding header resends original on the connection of a dry run.
+func TestState_CheckPush_refusesACopyOnASharedConnection(t *testing.T) {
+	t.Parallel()
+	r := newHelperRepository()
+	r.putRecords(pusher, NewRedirectRecord())
+	original := r.beginCommand(t, pusher, false, takeLock)
+	r.requireOutcome(t, accepted, original)
+	original.ConnectionStamp = r.beginCommand(t, pusher, false).ConnectionStamp
+	r.requireOutcome(t, unknown, original)
+	r.commitChanges(other, releaseLock)
+	r.requireOutcome(t, unknown, original)
+	require.False(t, r.beginCommand(t, pusher, false).ConnectionStamp.MatchesTag(original.Tag))
+
+	update := model.RefUpdate{Name: "refs/locks/b", New: commitIDs[1]}
+	r.requireOutcome(t, accepted, r.beginCommand(t, pusher, false, update))
+	r.commitChanges(other, model.RefUpdate{Name: update.Name, Old: update.New})
+	matchesTag := r.beginCommand(t, pusher, false).ConnectionStamp.MatchesTag(original.Tag)
+	knownbug.ExpectFailure(t, "on a shared connection, a copy passes after another undone push of its token", func(t require.TestingT) {
+		require.False(t, matchesTag)
 	})
+}
+
+// The events have more updates than the cached history holds.
+func TestState_CheckPush_readsNoEventAgainForAClientWithACredentialHelper(t *testing.T) {
+	t.Parallel()
+	r := newHelperRepository()
+	r.commitChanges(other, takeLock)
+	r.commitChanges(other, releaseLock)
+	for range maxHistoryUpdates/2 + 1 {
+		name := fmt.Sprint("refs/tags/", len(r.events))
+		r.commitChanges(other, model.RefUpdate{Name: name, New: commitIDs[1]}, model.RefUpdate{Name: name + "a", New: commitIDs[1]}, model.RefUpdate{Name: name + "b", New: commitIDs[1]})
+	}
+	for _, isForwarded := range []bool{false, true} {
+		push := r.beginCommand(t, pusher, isForwarded, model.RefUpdate{Name: fmt.Sprint("refs/heads/", isForwarded), New: commitIDs[1]})
+		r.addEffects(1)
+		r.readCount = 0
+		r.requireOutcome(t, accepted, push)
+		require.LessOrEqual(t, r.readCount, 1)
+	}
 }

@@ -83,8 +83,9 @@ type Advertisement struct {
 	NeedsStamp bool            `msg:"N,omitempty"`
 	// AdoptsFormat is set if a push may have another format than Format.
 	AdoptsFormat bool `msg:"AF,omitempty"`
-	// AllowsMarker makes a gateway of release 06eae7c set PushRequest.HasMarker.
-	AllowsMarker bool `msg:"M,omitempty"`
+	// At cluster version 4, AllowsMarker and Tag replace the redirect. Git echoes them as PushRequest.HasMarker and PushRequest.Tag.
+	AllowsMarker bool                   `msg:"M,omitempty"`
+	Tag          model.AdvertisementTag `msg:"T,omitempty"`
 }
 
 // PushClient describes the request for a push advertisement.
@@ -93,7 +94,7 @@ type PushClient struct {
 	IsForwarded bool `msg:"X,omitempty"`
 	// IsStamped is set if its URL has a stamp.
 	IsStamped bool `msg:"S,omitempty"`
-	// EchoesTag makes an owner of release 06eae7c give the advertisement a tag, which model.UnmatchedTag does not match.
+	// EchoesTag asks for Advertisement.Tag.
 	EchoesTag bool `msg:"T,omitempty"`
 }
 
@@ -116,9 +117,9 @@ type PushRequest struct {
 	MayBeResent     bool            `msg:"X,omitempty"`
 	IsBare          bool            `msg:"B,omitempty"`
 	IgnoresRedirect bool            `msg:"I,omitempty"`
-	// HasMarker comes only from gateways of release 06eae7c. It counts as MayBeResent.
+	// HasMarker is set at cluster version 4 for a push that needed no stamp. It counts as MayBeResent.
 	HasMarker bool `msg:"M,omitempty"`
-	// Tag is read only by owners of that release.
+	// Tag is that of pushdedup.Push.
 	Tag model.AdvertisementTag `msg:"T,omitempty"`
 	// Landing is nil for the push of a Git client. A landing needs cluster version 3.
 	Landing *model.LandingOptions `msg:",omitempty"`

@@ -348,8 +348,8 @@ func (z *AdvertiseResponse) Msgsize() (s int) {
 func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Stamp.IsZero() {
 		zb0001Len--
@@ -412,6 +412,13 @@ func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "M"
 			o = append(o, 0xa1, 0x4d)
 			o = msgp.AppendBool(o, z.AllowsMarker)
+		}
+		// string "T"
+		o = append(o, 0xa1, 0x54)
+		o, err = z.Tag.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tag")
+			return
 		}
 	}
 	return
@@ -477,6 +484,12 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AllowsMarker")
 				return
 			}
+		case "T":
+			bts, err = z.Tag.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tag")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -491,7 +504,7 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Advertisement) Msgsize() (s int) {
-	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize() + 2 + z.Stamp.Msgsize() + 2 + msgp.BoolSize + 3 + msgp.BoolSize + 2 + msgp.BoolSize
+	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize() + 2 + z.Stamp.Msgsize() + 2 + msgp.BoolSize + 3 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize()
 	return
 }
 

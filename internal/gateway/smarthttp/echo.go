@@ -1,0 +1,91 @@
+package smarthttp
+
+import (
+	"strconv"
+	"strings"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+)
+
+// A client echoes only those capabilities that its advertisement has offered. For a client that posts to the first
+// URL after a redirect, they are all that remains of the stamp. This file encodes and decodes them:
+//
+//	                        Git 2.29 or later           Other clients
+//	The push has a stamp    lacks report-status-v2      has agent
+//	Its tag is offered      has agent                   no tag
+//
+// At cluster version 4 nothing is redirected, and the code of release 06eae7c applies: `agent` marks a push of git
+// that needs no stamp, and `object-format` is the tag. No such push reads as stamped at version 5.
+
+// echoesTag reports whether userAgent names git 2.29 or later.
+func echoesTag(userAgent string) bool {
+	version, isGit := strings.CutPrefix(userAgent, "git/")
+	majorText, rest, _ := strings.Cut(version, ".")
+	minorText, _, _ := strings.Cut(rest, ".")
+	if !isGit {
+		return false
+	}
+	major, _ := strconv.Atoi(majorText) // Both are 0 after an error.
+	minor, _ := strconv.Atoi(minorText)
+	return major > 2 || major == 2 && minor >= 29
+}
+
+// encodeEcho sets the options that describe advertisement, which answers r.
+func (r *Request) encodeEcho(advertisement *shardapi.Advertisement, options *protocol.ReceivePackOptions) {
+	switch isStamped := !r.Stamp.IsZero(); {
+	case !echoesTag(r.UserAgent):
+		options.NamesAgent = isStamped
+	case isStamped:
+		options.OmitsStatusV2, options.NamesAgent = true, r.Stamp.GetTag() == model.TagOffered
+	default:
+		options.NamesAgent, options.OmitsFormat = advertisement.AllowsMarker, advertisement.Tag == model.TagOmitted
+	}
+}
+
+// hasOmittedStatusV2 reports whether commands comes from git, and follows an advertisement without ReportStatusV2.
+func (r *Request) hasOmittedStatusV2(commands *protocol.PushRequest) bool {
+	return commands.NamesFormat && !commands.ReportsOptions && echoesTag(r.UserAgent)
+}
+
+func decodeTag(isOffered bool) model.AdvertisementTag {
+	if isOffered {
+		return model.TagOffered
+	}
+	return model.TagOmitted
+}
+
+// decodeEcho sets the fields of push that commands shows. If it contradicts the advertisement on the connection of r,
+// a proxy shares that connection between clients, and push counts as resent.
+func (r *Request) decodeEcho(commands *protocol.PushRequest, push *shardapi.PushRequest) {
+	if !r.Stamp.IsZero() || !r.mayBeResent && !r.isConnectionStamped {
+		return
+	}
+	if !echoesTag(r.UserAgent) {
+		push.IgnoresRedirect = commands.NamesAgent
+	} else if r.hasOmittedStatusV2(commands) {
+		push.IgnoresRedirect, push.Tag = true, decodeTag(commands.NamesAgent)
+	}
+	if !push.IgnoresRedirect && r.AcceptsPushResult || !r.connectionStamp.MatchesTag(push.Tag) {
+		push.ConnectionStamp, push.MayBeResent = model.PushStamp{}, true
+	}
+}
+
+// decodeVersion4Echo is decodeEcho for cluster version 4.
+func (r *Request) decodeVersion4Echo(commands *protocol.PushRequest, push *shardapi.PushRequest) {
+	if !echoesTag(r.UserAgent) {
+		return
+	}
+	if push.HasMarker = commands.NamesAgent; commands.Format == object.SHA1 {
+		push.Tag = decodeTag(commands.NamesFormat)
+	}
+}
+
+// appendReport gives git the options of its landings even if encodeEcho has omitted their capability. Git reads them anyway.
+func (e *exchange) appendReport(buffer []byte, commands *protocol.PushRequest, result *model.PushResult) []byte {
+	reported := *commands
+	reported.ReportsOptions = commands.ReportsOptions || e.request.hasOmittedStatusV2(commands)
+	return protocol.AppendPushReport(buffer, &reported, result)
+}
