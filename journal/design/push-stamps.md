@@ -52,6 +52,8 @@ That one `User-Agent` test selects a spelling, and no safety rule depends on it.
 
 ## Clients that ignore the redirect
 
+Superseded by [borrowed stamps](borrowed-stamps.md).
+
 The first version assumed that git always posts to the redirected URL. It adopts a redirect only from its first request. With the token in
 the URL, libcurl answers the 401 within that request. With a credential helper, git repeats the request, follows the redirect, and forgets it.
 Git 2.39.5 and 2.56.0 both do so. Such a client could repeat nothing, and behind a proxy it could not push at all to a repository whose events had expired.
@@ -89,6 +91,8 @@ Letting a pending redirect admit a forwarded repetition was rejected: it would a
 - The copy of a landing whose pack failed was unknown only once: the record of that failure made the next copy look rejected.
 
 ## Beside 06eae7c
+
+Superseded by [borrowed stamps](borrowed-stamps.md#beside-06eae7c).
 
 Its owners ignore stamps, and decide by their own records of advertisements. At cluster version 4, an upgraded gateway therefore ends the
 connection, offers the marker, and sends a tag that matches no advertisement. Those owners then refuse every repetition. They also refuse every

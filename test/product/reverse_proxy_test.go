@@ -67,7 +67,7 @@ func (c *proxyClient) waitForRound(t *testing.T) {
 }
 
 // createRepository checks what a proxy's defaults get wrong: forwarding headers, the size of a body,
-// and the connection of a push.
+// and the redirect of a push.
 func (c *proxyClient) createRepository(t *testing.T) {
 	c.RunGit("config", "http.sslCAInfo", c.certificatePath)
 	created, err := c.runCurl("POST", "/v1/repos", "--data", `{"name": "`+c.name+`"}`,
@@ -78,8 +78,7 @@ func (c *proxyClient) createRepository(t *testing.T) {
 	c.CommitFile("large", testcluster.GenerateBytes(1, 3<<20))
 	c.RunGit("push", repository.GetAuthenticatedRemote(), "main", "main:topic")
 	c.RunGit("push", repository.GetAuthenticatedRemote(), ":topic")
-	beforePush, _, _ := strings.Cut(c.TraceGit("push", repository.GetAuthenticatedRemote(), "main:topic"), "Send header: POST")
-	require.Contains(t, beforePush[strings.LastIndex(beforePush, "Send header: GET"):], "Trying 127.0.0.1", "after a deletion, a push must open a connection")
+	require.Contains(t, c.TraceGit("push", repository.GetAuthenticatedRemote(), "main:topic"), "Send header: POST /"+c.name+".git/~")
 }
 
 func TestShippedProxies_hideRollingRestart(t *testing.T) {
