@@ -16,6 +16,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Disk writes of an evaluation batch](design/batch-writes.md)
 - [The benchmark](design/benchmark.md)
 - [No reachability bitmaps](design/bitmaps.md)
+- [Borrowed stamps: pushes that post to the first URL after a redirect](design/borrowed-stamps.md)
 - [Work that grew with a shard, a parent's pins or a history](design/bounded-apply.md)
 - [Requests that touch every shard](design/broadcasts.md)
 - [Busy repositories](design/busy-repositories.md)
