@@ -13,6 +13,8 @@ import (
 // ErrStale reports that Push sent nothing, because an advertised value differs from Update.Old.
 var ErrStale = errors.New("stale old value")
 
+var formatCapabilities = [...]string{object.SHA1: "object-format=sha1", object.SHA256: "object-format=sha256"}
+
 // Update is a compare-and-swap of one ref. A zero Old creates the ref; a zero New deletes it.
 type Update struct {
 	Ref      string
@@ -23,6 +25,8 @@ type Update struct {
 type PushRequest struct {
 	Updates  []Update
 	IsAtomic bool
+	// Format is that of the ids and of Pack. Advertisements must be in SHA-1, so SHA-256 suits only a first push.
+	Format object.Format
 	// Shallows is the client's shallow boundary.
 	Shallows []object.ID
 	// Pack is empty if every update is a deletion.
@@ -89,8 +93,8 @@ func (c *command) appendUpdates(body []byte, request *PushRequest) []byte {
 	body = appendIDLines(body, "shallow ", request.Shallows)
 	for index, update := range request.Updates {
 		line, start := pktline.Begin(body)
-		line = append(object.SHA1.AppendHex(line, update.Old), ' ')
-		line = appendStrings(object.SHA1.AppendHex(line, update.New), " ", update.Ref)
+		line = append(request.Format.AppendHex(line, update.Old), ' ')
+		line = appendStrings(request.Format.AppendHex(line, update.New), " ", update.Ref)
 		if index == 0 {
 			line = append(line, "\x00 report-status"...)
 			if c.hasCapability("report-status-v2") {
@@ -99,7 +103,7 @@ func (c *command) appendUpdates(body []byte, request *PushRequest) []byte {
 			if request.IsAtomic {
 				line = append(line, " atomic"...)
 			}
-			line = c.appendCapabilities(line, "side-band-64k", "quiet", "object-format=sha1")
+			line = c.appendCapabilities(line, "side-band-64k", "quiet", formatCapabilities[request.Format])
 		}
 		body = pktline.End(line, start)
 	}

@@ -21,6 +21,9 @@ effect and no ancestor. The log entry that ends either condition also sets the s
 | Backup, restore window | The flags are part of the record |
 | Upgrade | Only a creation at cluster version 5 sets them. An older record does not tell whether `main` was chosen |
 
+The fault workload sends three concurrent first pushes in random formats to each of many repositories, and then one of `main`. It requires
+one format for all refs, and a default branch whose push did not begin after another was acknowledged. The final audit repeats each check.
+
 ## Options
 
 | Option | Result |

@@ -49,6 +49,8 @@ const (
 	// Follow merges that branch into a fork, whose commits ListFollowed returns after the last Follow.
 	Follow       Kind = "follow"
 	ListFollowed Kind = "list_followed"
+	// CheckFirstPush compares the settings of the repository Message with its first pushes. Only its Defect matters.
+	CheckFirstPush Kind = "check_first_push"
 	// Rollback is no request. A forced recovery that began after End returned Names to their state
 	// at Start, when no write was running.
 	Rollback Kind = "rollback"

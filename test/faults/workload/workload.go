@@ -57,6 +57,9 @@ type Workload struct {
 	retained  list[*repository]
 	registers *repository
 	landing   landingTargets
+	// hasAdoption is the cached result of supportsAdoption.
+	hasAdoption    atomic.Bool
+	firstPushRaces list[*firstPushRace]
 	// chainTip is the newest fork of the chain. Only extendChain uses it.
 	chainTip *repository
 	// replays repeat a completed request.
@@ -170,6 +173,7 @@ func (w *Workload) Run(ctx context.Context) {
 	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).loseReport) })
 	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).landWithGit) })
 	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).landOverREST) })
+	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).raceFirstPushes) })
 	random := rand.New(rand.NewPCG(w.config.Seed, 0))
 	for ticks := time.Tick(time.Second / time.Duration(w.config.ActionsPerSecond)); ctx.Err() == nil; <-ticks {
 		index := weighted[random.IntN(len(weighted))]
