@@ -32,10 +32,12 @@ func (c *Client) ForceRemoveNode(ctx context.Context, node string) error {
 }
 
 // ForceRecover makes every shard continue without the lost nodes, and bans their disks.
-// Writes that only those nodes stored are lost.
+// Writes that only those nodes stored are lost. It can take minutes, and waits like CollectGarbage.
 func (c *Client) ForceRecover(ctx context.Context, lost ...string) (*api.RecoveryResult, error) {
 	query, result := buildQuery("lost", strings.Join(lost, ","), "accept_data_loss", "true"), new(api.RecoveryResult)
-	if err := c.sendWithKey(ctx, &request{method: http.MethodPost, path: "/v1/cluster/force-recover", query: query}, nil, result); err != nil {
+	waiting, closeConnections := c.withoutResponseTimeout()
+	defer closeConnections()
+	if err := waiting.sendWithKey(ctx, &request{method: http.MethodPost, path: "/v1/cluster/force-recover", query: query}, nil, result); err != nil {
 		return nil, err
 	}
 	return result, nil
@@ -43,5 +45,7 @@ func (c *Client) ForceRecover(ctx context.Context, lost ...string) (*api.Recover
 
 // RecreateShard starts shard again without any repository, after all its replicas were lost.
 func (c *Client) RecreateShard(ctx context.Context, shard uint32) error {
-	return c.sendMutation(ctx, http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/recreate", shard), nil, nil)
+	waiting, closeConnections := c.withoutResponseTimeout()
+	defer closeConnections()
+	return waiting.sendMutation(ctx, http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/recreate", shard), nil, nil)
 }

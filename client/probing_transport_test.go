@@ -75,3 +75,19 @@ func TestClient_CollectGarbage_waitsOnlyForANodeThatAnswersProbes(t *testing.T) 
 		})
 	}
 }
+
+func TestClient_waitsForASlowRecoveryCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := func(context.Context, string, string) (net.Conn, error) {
+			clientConn, serverConn := net.Pipe()
+			go serveSlowCollection(serverConn, time.Now().Add(time.Hour))
+			return clientConn, nil
+		}
+		transport := &http.Transport{DialContext: dial, ResponseHeaderTimeout: 20 * time.Second}
+		c, err := New(Config{URLs: []string{"http://n0.test"}, HTTPClient: &http.Client{Transport: transport}})
+		require.NoError(t, err)
+		_, err = c.ForceRecover(t.Context(), "n1", "n2")
+		require.NoError(t, err)
+		require.ErrorContains(t, c.RecreateShard(t.Context(), 1), "answered 200 OK") // A node would send 204.
+	})
+}

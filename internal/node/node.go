@@ -227,7 +227,7 @@ func (n *node) openShards() (err error) {
 	n.replicas.RegisterMethods(n.workerMux)
 	n.owner = owner.NewService(owner.Config{
 		Network: n.network, Directory: n.directory, Clock: n.clock, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
-		GetShardEpoch: n.directory.GetShardEpoch,
+		GetShardEpoch: n.directory.GetShardEpoch, GetCommittedEpoch: n.directory.GetCommittedEpoch,
 		RestoreWindow: n.config.RestoreWindow, UnreachableRetention: n.config.UnreachableRetention, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
 	})
 	n.addCloser(snapshot.Serve(snapshot.Config{

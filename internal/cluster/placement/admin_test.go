@@ -2,6 +2,7 @@ package placement
 
 import (
 	"errors"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 )
 
@@ -33,4 +35,51 @@ func TestService_checksCommandsAgainstItsOwnState(t *testing.T) {
 			return assert.Error(t, err) && strings.Contains(err.Error(), expected) || t.Failed()
 		}, time.Minute, time.Millisecond)
 	}
+}
+
+// The first command reopened the system shard, and ended before it had replaced the cached maps.
+func TestService_RecoverShards_completesAnInterruptedRecoveryOfTheSystemShard(t *testing.T) {
+	t.Parallel()
+	services := startSystemShard(t)
+	s := services[0]
+	require.Eventually(t, func() bool {
+		_, err := callLeader(t.Context(), s, model.SystemShard, getStatusMethod, &empty{})
+		return err == nil
+	}, time.Minute, time.Millisecond)
+	surveyed := s.surveyNodes(t.Context(), nil)
+	require.NoError(t, s.announceEpochs(t.Context(), surveyed, []model.ShardID{model.SystemShard}))
+
+	require.NoError(t, s.recoverShards(t.Context(), s.surveyNodes(t.Context(), nil)))
+	require.Eventually(t, func() bool { return s.getMap().Version >= surveyed.view.NewEpoch().Version }, time.Minute, time.Millisecond)
+}
+
+// A replacement joins as soon as the system shard has a leader, which is before the command ends.
+func TestService_RepeatSurvey_asksTheNodesThatHaveJoinedSince(t *testing.T) {
+	t.Parallel()
+	services := startSystemShard(t)
+	s, emptied := services[0], services[1]
+	require.Eventually(t, func() bool { return s.checkSurvivors(s.surveyNodes(t.Context(), nil)) == nil }, time.Minute, time.Millisecond)
+	earlier := *s.getMap().Map
+	earlier.Nodes = []plan.Node{*earlier.GetNode(s.self), *earlier.GetNode(emptied.self)}
+	command := &lossCommand{lost: []model.NodeID{emptied.self}, hasStoredBan: true}
+	repeated := s.repeatSurvey(t.Context(), &survey{observation: new(observation), view: &mapView{Map: &earlier}, lossCommand: command})
+	require.NoError(t, s.checkSurvivors(repeated))
+	require.Len(t, repeated.responded, len(services))
+}
+
+// A process that is being killed resets the dial which its listener has already accepted.
+func TestService_QueryNode_reportsAProcessThatEndsDuringADialAsStopped(t *testing.T) {
+	t.Parallel()
+	s := startService(t, "n0")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			listener.Close()
+			conn.Close()
+		}
+	}()
+	killed := plan.NewNode(plan.Identity{Name: "killed", Address: listener.Addr().String(), StartedAt: 1})
+	s.Directory.recordAnnouncement(killed.Identity)
+	require.True(t, s.queryNode(t.Context(), &killed).IsStopped)
 }

@@ -41,6 +41,10 @@ func (s *Service) discoverMap(ctx context.Context) (hasPeerAnswered bool) {
 	hasSeedAnswered, seedErr := s.fetchMapFromAny(ctx, seeds, len(seeds))
 	if hasSeedAnswered {
 		s.hasReachedSeed.Store(true)
+	} else {
+		// A member that was down may know only nodes that have been lost since, so it cannot call any other.
+		isLive := func(member plan.Node) bool { return member.Liveness == plan.Live }
+		s.fetchMapFromEach(ctx, slices.DeleteFunc(s.listSampleMembers(), isLive), func(*plan.Node) {})
 	}
 	if err := errors.Join(peerErr, seedErr); err != nil && time.Since(time.Unix(0, s.Identity.StartedAt)).Abs() > callTimeout && !s.isStopping.Load() {
 		discoveryWarning.Do(func() { slog.Warn("no placement leader is reachable", "error", err) })
@@ -92,10 +96,14 @@ func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) err
 
 func (s *Service) handleDiscover(ctx context.Context, caller *callerInfo) (*discoverResponse, error) {
 	// Only the caller knows whether its disk is empty. It then copies the records, and otherwise stops.
-	if err := s.admitNode(ctx, caller); err != nil && !errors.Is(err, errBannedCaller) {
-		return nil, err
+	admissionErr := s.admitNode(ctx, caller)
+	if admissionErr != nil && !errors.Is(admissionErr, errBannedCaller) {
+		return nil, admissionErr
 	}
 	view := s.getMap()
+	if admissionErr == nil && view.Version > 0 && caller.MapVersion > view.Version {
+		s.requestExchange(caller.Identity) // This node's own map may list no running node.
+	}
 	response := &discoverResponse{
 		IsUnconfirmed: !s.keyLease.isValid(time.Now()), PendingRequests: s.Directory.updatePendingRequests(), Recoveries: s.describeRecoveries(caller),
 	}

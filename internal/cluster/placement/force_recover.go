@@ -52,8 +52,11 @@ func (v *survey) checkLost(name string) error {
 		return status.Errorf(status.NotFound, "the cluster has no node named %q", name)
 	}
 	lacksData := func(replicas []replicaState) bool {
-		return findLeader(replicas) == nil &&
-			slices.ContainsFunc(replicas, func(replica replicaState) bool { return replica.Node == node && !replica.HasData })
+		leader := findLeader(replicas)
+		return slices.ContainsFunc(replicas, func(replica replicaState) bool {
+			lacksLog, lacksExtent := leader == nil && !replica.HasData, leader != nil && !leader.HasAllExtents && !replica.HasAllExtents
+			return replica.Node == node && (lacksLog || lacksExtent)
+		})
 	}
 	if v.responded[node] && !slices.ContainsFunc(v.replicas, lacksData) {
 		return status.Errorf(status.Conflict, "node %s is running, and no shard waits for data that it has lost; omit it from the lost nodes", name)
@@ -100,15 +103,17 @@ func (s *Service) recoverShards(ctx context.Context, first *survey) error {
 		if err := s.announceEpochs(ctx, surveyed, leaderless); err != nil {
 			return err
 		}
-		if len(leaderless) > 0 {
-			s.forceReplicas(ctx, surveyed, leaderless, orderTimes)
-			return status.Errorf(status.OutcomeUnknown, "%s have no leader yet; repeat the command", describeShards(leaderless))
-		}
-		if surveyed.recoveryIDs[model.SystemShard] != "" {
+		s.forceReplicas(ctx, surveyed, leaderless, orderTimes)
+		// An earlier command may have reopened the system shard, and ended before this step.
+		isReopened := s.Directory.getRecoveries().reopeningCounts[model.SystemShard] > 0
+		if epoch != nil && isReopened && surveyed.hasWorkingLeader(&surveyed.view.Shards[model.SystemShard]) {
 			if _, err := callLeader(ctx, s, model.SystemShard, beginEpochMethod, epoch); err != nil {
 				return err
 			}
-			delete(surveyed.recoveryIDs, model.SystemShard)
+			epoch = nil
+		}
+		if len(leaderless) > 0 {
+			return status.Errorf(status.OutcomeUnknown, "%s have no leader yet; repeat the command", describeShards(leaderless))
 		}
 		return s.acceptExtentLosses(ctx, surveyed)
 	})

@@ -71,6 +71,9 @@ func (s *Service) queryNode(ctx context.Context, node *plan.Node) nodeAnswer {
 	answer := nodeAnswer{Node: node.ID, Description: described, IsStopped: errors.Is(err, transport.ErrRefused)}
 	if err != nil && status.Convert(err).IsNodeFault {
 		answer.Fault = err.Error()
+	} else if err != nil && !answer.IsStopped {
+		// A process that is ending resets the dial that it has accepted, and calls get that error until the next dial.
+		answer.IsStopped = s.Network.IsRefusing(ctx, node.ID)
 	}
 	return answer
 }

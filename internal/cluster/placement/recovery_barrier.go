@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 )
 
 // Each command that gives data up passes two barriers, and no timeout replaces a node's answer at either:
@@ -21,6 +23,9 @@ import (
 //     is on the survivors' disks, so the command cannot drop it.
 //  2. announceEpochs: every survivor knows which shards will reopen, and its owners check the layers that their
 //     forks inherit from those again. By the first barrier, such a check stays valid.
+
+// discoveryRoundCount is the number of rounds in which the running members call a node that has returned.
+const discoveryRoundCount = 2
 
 // survey is what the nodes have answered to a command that gives data up.
 type survey struct {
@@ -42,18 +47,23 @@ type lossCommand struct {
 
 // surveyNodes asks every member. It first copies the newest map that any of them has, so that it overlooks none.
 func (s *Service) surveyNodes(ctx context.Context, lost []model.NodeID) *survey {
+	// Members that have joined while this node was down are in no map that it can fetch until they have called it.
+	wait.Sleep(ctx, discoveryRoundCount*getIdleInterval(len(s.getMap().Nodes))-time.Since(s.startTime))
 	for {
-		view := s.getMap()
-		surveyed := s.askNodes(ctx, view.ListMembers(), &lossCommand{lost: lost, recoveryIDs: map[model.ShardID]string{}})
-		if len(surveyed.view.Nodes) == len(view.Nodes) {
+		members := s.getMap().ListMembers()
+		surveyed := s.askNodes(ctx, members, &lossCommand{lost: lost, recoveryIDs: map[model.ShardID]string{}})
+		if slices.Equal(surveyed.view.ListMembers(), members) {
 			return surveyed
 		}
 	}
 }
 
-// repeatSurvey asks only the survivors, so that it does not wait for the lost nodes again.
+// repeatSurvey asks only the survivors, so that it does not wait for the lost nodes again. They include the nodes
+// that have joined since previous.
 func (s *Service) repeatSurvey(ctx context.Context, previous *survey) *survey {
-	return s.askNodes(ctx, s.listSurvivors(previous), previous.lossCommand)
+	current := *previous
+	current.view = s.getMap()
+	return s.askNodes(ctx, s.listSurvivors(&current), previous.lossCommand)
 }
 
 // askNodes gives each node the full timeout, because without a placement leader the map's liveness is outdated.
@@ -80,7 +90,9 @@ func (s *Service) askNodes(ctx context.Context, nodes []model.NodeID, command *l
 func (s *Service) listSurvivors(surveyed *survey) (survivors []model.NodeID) {
 	records := s.Directory.getRecoveries().records
 	for _, node := range surveyed.view.Nodes {
-		if surveyed.responded[node.ID] || !node.Removed && !slices.Contains(surveyed.lost, node.ID) && !records.hasLost(node.Identity) {
+		// Once the ban is stored, a later process of a named node has joined on an empty disk.
+		isLost := records.hasLost(node.Identity) || !surveyed.hasStoredBan && slices.Contains(surveyed.lost, node.ID)
+		if surveyed.responded[node.ID] || !node.Removed && !isLost {
 			survivors = append(survivors, node.ID)
 		}
 	}

@@ -85,8 +85,9 @@ func (s *Service) handleStoreRecoveries(_ context.Context, sender *nodeRecoverie
 	return &empty{}, s.adoptRecoveries(sender)
 }
 
-// requestRecoveries asks peer for its records in the background. It dials it like a seed, which needs no equal records.
-func (s *Service) requestRecoveries(peer plan.Identity) {
+// requestExchange asks peer for its records and map in the background. It dials it like a seed, which needs no
+// equal records.
+func (s *Service) requestExchange(peer plan.Identity) {
 	select {
 	case s.recoverySources <- peer:
 	default: // The refusal or call that has caused the request will be repeated.
@@ -95,7 +96,7 @@ func (s *Service) requestRecoveries(peer plan.Identity) {
 
 func (s *Service) recordRefusal(node model.NodeID) {
 	if identity, found := s.Directory.getIdentity(node); found {
-		s.requestRecoveries(identity)
+		s.requestExchange(identity)
 	}
 }
 

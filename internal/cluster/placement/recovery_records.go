@@ -120,7 +120,12 @@ func (d *Directory) GetHandshakeID() string {
 // GetShardEpoch returns a number that rises before a command lets shard continue without some of its writes. It is 0
 // if none has. The map adds the recoveries that cluster version 4 has run without a record.
 func (d *Directory) GetShardEpoch(shard model.ShardID) uint64 {
-	return d.getRecoveries().reopeningCounts[shard] + uint64(d.view.Load().GetShardEpoch(shard))
+	return d.getRecoveries().reopeningCounts[shard] + uint64(d.GetCommittedEpoch(shard))
+}
+
+// GetCommittedEpoch returns the last epoch in which a leader of shard has reported a committed entry.
+func (d *Directory) GetCommittedEpoch(shard model.ShardID) model.RecoveryEpoch {
+	return d.view.Load().GetShardEpoch(shard)
 }
 
 // addRecoveries adds the records that the node lacks to its memory, and returns them.

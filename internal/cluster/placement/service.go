@@ -90,6 +90,8 @@ type Service struct {
 	// recoverySources has the nodes that may store records which this one lacks.
 	recoverySources chan plan.Identity
 	hadDataAtStart  bool
+	// startTime has a monotonic reading, unlike Identity.StartedAt.
+	startTime time.Time
 	// isExtentStoreFailing is set by SetExtentStoreFailing.
 	isExtentStoreFailing atomic.Bool
 	// lockedShards holds the model.ShardID of each running join, removal or membership step.
@@ -118,7 +120,7 @@ type Service struct {
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{Config: config, self: config.Network.Self(), leaderSignal: wait.NewSignal(), cancel: cancel}
-	s.recoverySources = make(chan plan.Identity, 1)
+	s.recoverySources, s.startTime = make(chan plan.Identity, 1), time.Now()
 	s.hadDataAtStart = len(s.Host.ListGroups())+len(s.Shards.ListStoredShards()) > 0
 	s.Network.OnRefusal(s.recordRefusal)
 	mux := s.Network.Mux()

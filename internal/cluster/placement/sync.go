@@ -149,7 +149,7 @@ func (s *Service) admitNode(ctx context.Context, caller *callerInfo) error {
 		return errBannedCaller
 	}
 	if slices.ContainsFunc(caller.RecoveryIDs, func(id string) bool { return !s.HasRecovery(id) }) {
-		s.requestRecoveries(identity)
+		s.requestExchange(identity)
 	}
 	if known, found := s.Directory.getIdentity(model.NewNodeID(identity.Name)); found && known.Address != identity.Address {
 		if err := s.checkNameUnused(ctx, identity, known.Address); err != nil {

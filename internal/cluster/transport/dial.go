@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"syscall"
 	"time"
 
 	"gitfleet/internal/model"
@@ -51,6 +52,17 @@ func (n *Network) ProbeDial(ctx context.Context, node model.NodeID) error {
 	defer conn.Close()
 	_, err = n.authenticateSocket(ctx, conn, destination{node: node}, protocolHTTP)
 	return err
+}
+
+// IsRefusing reports whether the machine of node answers at once that no process listens on its address.
+func (n *Network) IsRefusing(ctx context.Context, node model.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeWait)
+	defer cancel()
+	conn, err := n.openSocket(ctx, destination{node: node})
+	if err == nil {
+		conn.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // GetDialProblems returns a channel of the connected nodes to which a dial has failed or is slow.

@@ -131,7 +131,8 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 		Clock:              c.openClock(n.network),
 		MaxRepositoryBytes: 1 << 30, Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: disk,
 		RestoreWindow: c.retention, UnreachableRetention: c.retention, stepHook: c.stepHook,
-		GetShardEpoch: func(model.ShardID) uint64 { return c.shardEpoch.Load() },
+		GetShardEpoch:     func(model.ShardID) uint64 { return c.shardEpoch.Load() },
+		GetCommittedEpoch: func(model.ShardID) model.RecoveryEpoch { return 0 },
 	})
 	// The log is in memory, because a stalled disk would move the leadership.
 	logDirectory, err := os.MkdirTemp("/dev/shm", "owner-test-")

@@ -36,14 +36,41 @@ func (s *Service) ExportRetainedLayer(ctx context.Context, snapshot model.Snapsh
 func (l leader) checkLayer(ctx context.Context, call *checkLayerCall) (*actorapi.Empty, error) {
 	snapshot, isOriginal := call.Layer, false
 	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		// Only a version that was written after a forced recovery can have another effect id.
-		isOriginal = c.RetainsVersion(snapshot.Repo, snapshot.Seq) && c.GetRepository(snapshot.Repo).State.Epochs.FindEpoch(snapshot.Seq) == 0
+		isOriginal = isOriginalVersion(c, snapshot)
 		return nil
 	})
 	if err == nil && !isOriginal {
 		_, err = l.service.ExportRetainedLayer(ctx, snapshot, new(layer.Layer))
 	}
 	return nil, err
+}
+
+// findLayer implements findLayerMethod. A forced recovery keeps every entry that a replica which is not banned has
+// applied, so a layer that this one has exists. One that it lacks may exist too.
+func (s *Service) findLayer(ctx context.Context, call *findLayerCall) (*actorapi.Empty, error) {
+	snapshot := call.Layer
+	held, err := s.getShard(snapshot.Repo.Shard())
+	if err != nil {
+		return nil, err
+	}
+	isOriginal := false
+	err = held.replica.ViewCatalog(func(c *catalog.Catalog) error {
+		if c.GetRecovery().Epoch < call.MinEpoch || !c.RetainsVersion(snapshot.Repo, snapshot.Seq) {
+			return status.Errorf(status.Unavailable, "the replica lacks version %d of repository %s in epoch %d", snapshot.Seq, snapshot.Repo, call.MinEpoch)
+		}
+		isOriginal = isOriginalVersion(c, snapshot)
+		return nil
+	})
+	if err == nil && !isOriginal {
+		_, err = s.config.Replicas.ExportLayer(ctx, snapshot, new(layer.Layer))
+	}
+	return &actorapi.Empty{}, err
+}
+
+// isOriginalVersion reports whether c retains the sequence number of snapshot, and that precedes every forced recovery.
+// Only a later version can have another effect id.
+func isOriginalVersion(c *catalog.Catalog, snapshot model.Snapshot) bool {
+	return c.RetainsVersion(snapshot.Repo, snapshot.Seq) && c.GetRepository(snapshot.Repo).State.Epochs.FindEpoch(snapshot.Seq) == 0
 }
 
 // isLayerLost asks the shard of snapshot whether that no longer exists.

@@ -3,6 +3,8 @@ package owner
 import (
 	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -102,11 +104,38 @@ func (l leader) checkLayerInEpoch(snapshot model.Snapshot, epoch uint64) error {
 	}
 	return l.runSharedCheck(fmt.Sprint(snapshot, epoch), func(ctx context.Context) error {
 		_, err := router.Call(ctx, l.service.router, checkLayerMethod, &checkLayerCall{Layer: snapshot})
+		if status.GetCode(err) == status.Unavailable && l.isLayerOnAReplica(snapshot) {
+			err = nil
+		}
 		if err == nil {
 			layerEpochs.Add(snapshot, epoch)
 		}
 		return err
 	})
+}
+
+// isLayerOnAReplica replaces the answer of a leader while the shard of snapshot has none. At cluster version 4 a
+// recovery bans no disk, so a replica proves nothing.
+func (l leader) isLayerOnAReplica(snapshot model.Snapshot) bool {
+	config, shard := &l.service.config, snapshot.Repo.Shard()
+	if config.Directory.GetClusterVersion() < model.ClusterVersion5 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, lineageCheckTimeout)
+	defer cancel()
+	call := &findLayerCall{Layer: snapshot, MinEpoch: config.GetCommittedEpoch(shard)}
+	var isFound atomic.Bool
+	var calls sync.WaitGroup
+	for _, node := range config.Directory.GetReplicas(shard) {
+		calls.Go(func() {
+			if _, err := findLayerMethod.Call(ctx, config.Network.Peer(node), call); err == nil {
+				isFound.Store(true)
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return isFound.Load()
 }
 
 // runSharedCheck runs check once for the concurrent callers with the same key.

@@ -19,12 +19,21 @@ var (
 // checkLayerMethod fails with status.SnapshotLost if a layer no longer exists.
 var checkLayerMethod = transport.NewMethod[checkLayerCall, actorapi.Empty](243).WithTimeout(transport.WorkTimeout)
 
+// findLayerMethod is answered by any replica. It succeeds only if that has the layer, and needs cluster version 5.
+var findLayerMethod = transport.NewMethod[findLayerCall, actorapi.Empty](244).WithTimeout(transport.WorkTimeout)
+
 // listFormerTargetsMethod needs cluster version 4.
 var listFormerTargetsMethod = transport.NewMethod[checkLayerCall, model.TargetList](158).WithTimeout(transport.WorkTimeout)
 
 type checkLayerCall struct{ Layer model.Snapshot }
 
 func (c *checkLayerCall) FindShard(int) model.ShardID { return c.Layer.Repo.Shard() }
+
+type findLayerCall struct {
+	Layer model.Snapshot
+	// MinEpoch excludes a replica whose history a forced recovery has dropped.
+	MinEpoch model.RecoveryEpoch
+}
 
 // ancestorState describes the Parent of a catalog.PinKey to its Fork.
 type ancestorState struct {

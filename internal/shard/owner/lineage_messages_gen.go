@@ -230,6 +230,75 @@ func (z *checkLayerCall) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *findLayerCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Layer"
+	o = append(o, 0x82, 0xa5, 0x4c, 0x61, 0x79, 0x65, 0x72)
+	o, err = z.Layer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Layer")
+		return
+	}
+	// string "MinEpoch"
+	o = append(o, 0xa8, 0x4d, 0x69, 0x6e, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o, err = z.MinEpoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MinEpoch")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *findLayerCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Layer":
+			bts, err = z.Layer.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layer")
+				return
+			}
+		case "MinEpoch":
+			bts, err = z.MinEpoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinEpoch")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *findLayerCall) Msgsize() (s int) {
+	s = 1 + 6 + z.Layer.Msgsize() + 9 + z.MinEpoch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *retainingCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields

@@ -80,3 +80,23 @@ func TestCommitPush_refusesAnUnmarkedForkOfADroppedVersion(t *testing.T) {
 	c.shardEpoch.Add(1)
 	require.Equal(t, status.Unavailable, pushToNewFork(retained))
 }
+
+func TestFindLayer_confirmsOnlyAVersionThatAReplicaOfTheEpochRetains(t *testing.T) {
+	t.Parallel()
+	ancestors, _ := startTwoShards(t)
+	isFound := func(snapshot model.Snapshot, minEpoch model.RecoveryEpoch) bool {
+		_, err := ancestors.service.findLayer(t.Context(), &findLayerCall{Layer: snapshot, MinEpoch: minEpoch})
+		return err == nil
+	}
+	original := addEmptyEffect(t, ancestors, addRecord(t, ancestors, model.Repository{}), 1)
+	require.True(t, isFound(original, 0))
+	require.False(t, isFound(original, 100), "the replica may have a dropped history")
+
+	requireCommand(t, ancestors, catalog.Command{Recovery: &catalog.Recovery{Epoch: 100, Phase: catalog.Recovered}})
+	require.True(t, isFound(original, 100))
+	require.False(t, isFound(model.Snapshot{Repo: original.Repo, Seq: 2, EffectID: 2}, 100))
+	replacement := addEmptyEffect(t, ancestors, addRecord(t, ancestors, model.Repository{}), 1)
+	require.True(t, isFound(replacement, 100))
+	replacement.EffectID++
+	require.False(t, isFound(replacement, 100), "a dropped version had the same sequence number")
+}

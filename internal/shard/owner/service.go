@@ -55,6 +55,8 @@ type Config struct {
 	Disk      *diskspace.Monitor
 	// GetShardEpoch is placement.Directory.GetShardEpoch.
 	GetShardEpoch func(model.ShardID) uint64
+	// GetCommittedEpoch is placement.Directory.GetCommittedEpoch.
+	GetCommittedEpoch func(model.ShardID) model.RecoveryEpoch
 	// RestoreWindow is how long a deleted or expired repository can be restored.
 	RestoreWindow time.Duration
 	// UnreachableRetention is how long an unreachable object stays readable.
@@ -157,6 +159,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 
 	network := s.config.Network
 	shardapi.GetTermReport.HandleInline(network.Mux(), func(call *shardapi.TermReportCall) *model.TermReport { return new(host.GetTermReport(call.Shard)) })
+	findLayerMethod.Handle(network.Mux(), s.findLayer)
 	router.HandleBroadcasts(network)
 	s.handleListCalls(host)
 	s.handleBackupCalls()

@@ -1,0 +1,88 @@
+package operations
+
+import (
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/test/testcluster"
+)
+
+// The node that receives the command was down when the other survivor joined, and all nodes of its map are lost.
+func TestForceRecover_throughANodeWithAnOldMapBansNoLaterMember(t *testing.T) {
+	t.Parallel()
+	for name, seedIndex := range map[string]int{"it is a seed": 2, "it is no seed": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{ShardCount: 2, NodeFlags: []string{"--grace-period=1s"}})
+			lost, stale := slices.Clone(c.Nodes[:2]), c.Nodes[2]
+			stale.Stop()
+			later := c.AddNode()
+			seedsIndex := slices.IndexFunc(later.Command, func(argument string) bool { return strings.HasPrefix(argument, "--seeds=") })
+			later.Command[seedsIndex] = "--seeds=" + c.Nodes[1].PeerAddress + "," + c.Nodes[seedIndex].PeerAddress
+			c.WaitUntilBalanced()
+			data := createDataset(t, later.Client)
+			later.Restart() // It has then stored every push, and uses the new seeds.
+			c.WaitUntilHealthy()
+			for _, node := range lost {
+				node.Kill()
+			}
+
+			stale.Start()
+			stale.ForceRecover(lost...)
+			data.verifyClones(stale.Client)
+			data.pushCommits(later.Client)
+		})
+	}
+}
+
+// The shard keeps its leader, but only the former disk of a running node had one of its packs.
+func TestForceRecover_givesUpAPackOfANodeThatRunsOnAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 1})
+	d := &dataLoss{Cluster: c, t: t, gateway: c.Nodes[0], tree: testcluster.NewWorkTree(t)}
+	name, emptied := d.gateway.CreateRepository("team/damaged").Name, c.Nodes[2]
+	d.pushCommit(name, largeFileBytes)
+	c.WaitUntilHealthy()
+	c.KillAll()
+	emptied.RemoveData()
+	for _, node := range c.Nodes[:2] {
+		for path := range node.ListFiles("blobs") {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	startNodes(c.Nodes...)
+	c.WaitForStatus(func(status *api.Cluster) bool {
+		return status.LeaderlessShards+status.UnknownShards == 0 && status.UnderReplicatedShards == 1
+	})
+	require.Equal(t, []string{name}, d.gateway.ForceRecover(emptied).UnreadableRepositories)
+	c.WaitUntilHealthy()
+}
+
+// The recovered shard loses its leader again, and the fork's owner has forgotten which layers it has checked.
+func TestPushToAFork_needsNoLeaderOfAShardThatWasRecovered(t *testing.T) {
+	d := startDataLoss(t)
+	parent := d.createRepository("parent", d.rolledBackShard)
+	d.pushCommit(parent, 100)
+	fork := d.forkRepository(parent, "fork", d.intactShard)
+	d.dropWrites(func() {})
+	d.recoverAllShards()
+	for _, node := range d.lost {
+		node.RemoveData()
+	}
+	startNodes(d.lost...)
+	d.WaitUntilBalanced()
+
+	forkReplicas := d.gateway.GetPlacement(fork).Replicas
+	down := d.lost[slices.IndexFunc(d.lost, func(node *testcluster.Node) bool { return !slices.Contains(forkReplicas, node.ID) })]
+	d.KillAll()
+	startNodes(slices.DeleteFunc(slices.Clone(d.Nodes), func(node *testcluster.Node) bool { return node == down })...)
+	d.gateway.WaitUntilReady()
+	d.verifyClone(fork, d.pushCommit(fork, 100))
+	require.Error(t, d.gateway.TryCall(http.MethodGet, "/v1/repos/"+parent, nil, nil))
+}
