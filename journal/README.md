@@ -323,7 +323,9 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A reverted change landed again after 10,000 commits that were not replayed](bugs/reapplied-after-many-commits.md)
 - [`git pull --rebase` landed a reverted change again](bugs/reapplied-commit.md)
 - [A REST write that a forced recovery had dropped was recorded as a success](bugs/recorded-dropped-write.md)
+- [A shard that was once recovered blocked its forks whenever it had no leader](bugs/recovered-shard-blocks-forks.md)
 - [A finished recovery was reported as still running](bugs/recovery-misses-new-voter.md)
+- [A forced recovery through a node with an old map banned a running node](bugs/recovery-through-an-old-map.md)
 - [A refused refresh had already changed refs](bugs/refresh-checks-settings-first.md)
 - [A creation got 401, but was applied without an audit record](bugs/refused-creation-applied.md)
 - [A rejected push let a copy apply after a change of owner](bugs/rejected-push-advertisement.md)
