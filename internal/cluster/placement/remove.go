@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -40,7 +41,31 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 			"the only copy of acknowledged writes. Start it. If its disk is lost, remove it with --accept-data-loss (accept_data_loss=true), "+
 			"which bans that disk, and loses writes only if another one is damaged or was restored from an old copy", describeShards(blocked), name)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return retryTransientErrors(ctx, func(ctx context.Context) error { return s.storeRemoval(ctx, node) })
+}
+
+// storeRemoval makes the committed removal of node durable in this node's cached map. After a full outage the system shard may
+// have no leader, and a command that gives data up then waits for every node that the cached maps list as a member.
+func (s *Service) storeRemoval(ctx context.Context, node model.NodeID) error {
+	replicas := s.Directory.GetReplicas(model.SystemShard)
+	endpoints := make([]transport.Endpoint, len(replicas))
+	for index, replica := range replicas {
+		endpoints[index] = s.Network.Peer(replica)
+	}
+	isMember := func() bool {
+		record := s.getMap().GetNode(node)
+		return record != nil && !record.Removed
+	}
+	if isMember() {
+		_, _ = s.fetchMapFromAny(ctx, endpoints, len(endpoints)) // The check below covers a failure.
+	}
+	if isMember() {
+		return status.Errorf(status.OutcomeUnknown, "node %s is removed, but this node has not received that map", s.Directory.GetNodeName(node))
+	}
+	return s.Directory.saveMap()
 }
 
 // ForceRemoveNode removes a node, and bans its disk unless it answers. It returns once every shard that has another copy

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -105,4 +106,18 @@ func TestListBlockedShards_omitsShardWithoutAnotherCopyOnlyWithConsent(t *testin
 	m.Nodes[1].Removed = true
 	require.Len(t, listBlockedShards(m, 3, observed, false), 1)
 	require.Empty(t, listBlockedShards(m, 3, observed, true))
+}
+
+func TestService_RemoveNode_storesTheMapBeforeItReturns(t *testing.T) {
+	services := startSystemShard(t)
+	joined := startService(t, "joined", services[0].Identity.Address)
+	gateway := startService(t, "gateway", services[0].Identity.Address)
+	require.Eventually(t, func() bool { return len(gateway.getMap().ListMembers()) == len(services)+2 }, time.Minute, time.Millisecond)
+	require.NoError(t, joined.Close())
+	joined.Network.Close()
+	require.Eventually(t, func() bool { return gateway.RemoveNode(t.Context(), "joined") == nil }, time.Minute, 10*time.Millisecond)
+
+	stored, err := readMapFile(gateway.Directory.getCachePath())
+	require.NoError(t, err)
+	require.NotContains(t, stored.Map.ListMembers(), joined.self)
 }
