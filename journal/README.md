@@ -334,6 +334,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A repair could leave the database of a deleted repository](bugs/released-database-copy.md)
 - [A `land` commit from before cluster version 4 can get 504 on repetition](bugs/released-landing-replay.md)
 - [A plain removal of the only copy](bugs/removal-of-only-copy.md)
+- [An acknowledged removal was unknown after a full outage](bugs/removal-unknown-after-outage.md)
 - [A landing was refused although it removed the restored change](bugs/removed-change-refused.md)
 - [`compare` missed renames and counted lines of binary files](bugs/rename-kinds.md)
 - [The first read of a fork with renamed refs causes an OOM kill](bugs/renamed-refs-oom-kill.md)
