@@ -4,7 +4,8 @@
 - **Cause:** A seed with a fifth of a core needs about 5 s for 1,000 handshakes, which is also `handshakeTimeout`.
   Each dial that times out in its queue is repeated directly and through two relays. Their check passes, because the seed answers pings or their own dial is still running.
   The tunnels can also exhaust the 20,000 descriptors of the test.
-- **Test:** `TestNetwork_handleCheckTarget_refusesATargetThatDelaysTheDialOfTheRelay` is expected to fail. The storm test is unchanged, and needs cores that are not overloaded.
+- **Test:** `TestNetwork_opensNoTunnelToATargetWhoseHandshakeQueueTimesOut` is expected to fail. It blocks the queue and repeats the dial until a relay opens a tunnel.
+  Its predecessor asserted a detail of the undone fix, raced with a timeout, and passed with either result. The storm test is unchanged, and needs cores that are not overloaded.
 
 ## The fix that was undone
 

@@ -1,31 +1,53 @@
 package transport
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/tinylib/msgp/msgp"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 )
 
-// The target does not serve, so the handshake of the relay's own dial waits until its timeout.
-func TestNetwork_handleCheckTarget_refusesATargetThatDelaysTheDialOfTheRelay(t *testing.T) {
+// The target answers on its established connections, but no handshake leaves its queue.
+func TestNetwork_opensNoTunnelToATargetWhoseHandshakeQueueTimesOut(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	var target *Network
-	createNetwork := func(self model.NodeID) *Network {
-		resolve := func(model.NodeID) (string, bool) { return target.Address(), true }
+	const callerID, targetID, relayID model.NodeID = 1, 2, 3
+	var relayDialCount atomic.Int32
+	networks := map[model.NodeID]*Network{}
+	for _, self := range []model.NodeID{callerID, targetID, relayID} {
+		resolve := func(node model.NodeID) (string, bool) {
+			if self == relayID && node == targetID {
+				relayDialCount.Add(1)
+			}
+			return networks[node].Address(), true
+		}
 		network, err := NewNetwork(Config{Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: resolve})
 		require.NoError(t, err)
 		t.Cleanup(network.Close)
-		return network
+		networks[self] = network
 	}
-	target = createNetwork(2)
-	relay := createNetwork(1)
-	relay.getPeer(target.Self()).getLink()
-	var request msgp.Number
-	request.AsUint(uint64(target.Self()))
-	_, err := relay.handleCheckTarget(t.Context(), &request)
-	knownbug.AllowFailure(t, "relays add handshakes to the queue of a slow node", func(t require.TestingT) { require.Error(t, err) })
+	for _, network := range networks {
+		network.Serve()
+	}
+	isConnected := func(from, to model.NodeID) bool { return networks[from].getPeer(to).getLink().isUsable() }
+	require.Eventually(t, func() bool {
+		return isConnected(callerID, relayID) && isConnected(relayID, targetID)
+	}, time.Minute, time.Millisecond)
+	for range cap(networks[targetID].handshakeSlots) {
+		networks[targetID].handshakeSlots <- struct{}{}
+	}
+	relayDialCount.Store(0)
+
+	// The caller repeats its dial, so the result does not depend on the timing of one attempt.
+	hasRelayDialed := func() bool {
+		return isConnected(callerID, relayID) && !isConnected(callerID, targetID) && relayDialCount.Load() > 0
+	}
+	knownbug.ExpectFailure(t, "relays add handshakes to the queue of a slow node", func(t require.TestingT) {
+		require.Never(t, hasRelayDialed, time.Minute, 10*time.Millisecond)
+	})
 }

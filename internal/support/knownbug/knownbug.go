@@ -1,4 +1,4 @@
-// Package knownbug runs the expected-failure tests of the known issues in README.md.
+// Package knownbug runs the expected-failure tests of the known issues in docs/known-issues.md.
 package knownbug
 
 import (
@@ -24,20 +24,13 @@ func (*failureRecorder) FailNow() { runtime.Goexit() }
 // set-up belongs outside check, so that its failure is not taken for the bug.
 func ExpectFailure(t testing.TB, issue string, check func(require.TestingT)) {
 	t.Helper()
-	if !AllowFailure(t, issue, check) {
-		t.Errorf("known issue %q did not occur; if it is fixed, assert the behavior directly and remove it from README.md", issue)
-	}
-}
-
-// AllowFailure is ExpectFailure for a bug that depends on a race. It reports whether check failed, and never fails t.
-func AllowFailure(t testing.TB, issue string, check func(require.TestingT)) bool {
-	t.Helper()
 	var recorder failureRecorder
 	var goroutine sync.WaitGroup
 	goroutine.Go(func() { check(&recorder) })
 	goroutine.Wait()
-	if len(recorder.messages) > 0 {
-		t.Logf("expected failure of known issue %q: %s", issue, strings.Join(recorder.messages, "\n"))
+	if len(recorder.messages) == 0 {
+		t.Errorf("known issue %q did not occur; if it is fixed, assert the behavior directly and remove it from docs/known-issues.md", issue)
+		return
 	}
-	return len(recorder.messages) > 0
+	t.Logf("expected failure of known issue %q: %s", issue, strings.Join(recorder.messages, "\n"))
 }
