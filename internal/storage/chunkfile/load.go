@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/limiter"
+	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
@@ -218,7 +219,7 @@ func (f *File) storeChunk(index int, chunk Chunk) error {
 		return err
 	}
 	if f.size > pacedFileBytes {
-		if err := syncRange(f.file, offset, ChunkBytes, unix.SYNC_FILE_RANGE_WRITE); err != nil {
+		if err := durable.SyncRange(f.file, offset, ChunkBytes, unix.SYNC_FILE_RANGE_WRITE); err != nil {
 			return err
 		}
 	}
@@ -236,7 +237,7 @@ func (f *File) storeChunk(index int, chunk Chunk) error {
 // WriteBackChunk passes the dirty pages of a chunk to the device and waits for it. The chunk does not become
 // durable. The caller needs no reference: the call fails if the file has been closed.
 func (f *File) WriteBackChunk(index int) error {
-	return syncRange(f.file, int64(index)*ChunkBytes, ChunkBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	return durable.SyncRange(f.file, int64(index)*ChunkBytes, ChunkBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 }
 
 // WaitForChunk implements Source.

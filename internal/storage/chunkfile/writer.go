@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/threads"
 )
 
@@ -150,34 +151,17 @@ func (w *Writer) startWriteback() error {
 	if w.isContended && excessBytes > 0 {
 		length := min(excessBytes, 2*ChunkBytes)
 		w.writebackOffset += length
-		return syncRange(w.file, w.writebackOffset-length, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		return durable.SyncRange(w.file, w.writebackOffset-length, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	}
 	if excessBytes < writebackBytes {
 		return nil
 	}
 	start := w.writebackOffset
 	w.writebackOffset += writebackBytes
-	if err := syncRange(w.file, start, writebackBytes, unix.SYNC_FILE_RANGE_WRITE); err != nil || start < writebackBytes {
+	if err := durable.SyncRange(w.file, start, writebackBytes, unix.SYNC_FILE_RANGE_WRITE); err != nil || start < writebackBytes {
 		return err
 	}
-	return syncRange(w.file, start-writebackBytes, writebackBytes, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
-}
-
-// syncRange only paces writeback, so a kernel without the system call is not an error.
-func syncRange(file *os.File, offset, length int64, flags int) error {
-	threads.RequestAll()
-	connection, err := file.SyscallConn()
-	if err != nil {
-		return err
-	}
-	// Control keeps the descriptor open during a concurrent Close.
-	if closedErr := connection.Control(func(descriptor uintptr) { err = unix.SyncFileRange(int(descriptor), offset, length, flags) }); closedErr != nil {
-		return closedErr
-	}
-	if errors.Is(err, errors.ErrUnsupported) {
-		return nil
-	}
-	return os.NewSyscallError("sync_file_range", err)
+	return durable.SyncRange(w.file, start-writebackBytes, writebackBytes, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
 }
 
 // Finish appends the block table and the trailer. It does not sync the file.
@@ -193,7 +177,7 @@ func (w *Writer) Finish() error {
 		return err
 	}
 	// Otherwise the ends of many short files would add up to a burst.
-	return syncRange(w.file, w.writebackOffset, 0, unix.SYNC_FILE_RANGE_WRITE)
+	return durable.SyncRange(w.file, w.writebackOffset, 0, unix.SYNC_FILE_RANGE_WRITE)
 }
 
 // Close closes the file and removes it unless it has been renamed. It is idempotent.

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"gitfleet/internal/support/threads"
 )
 
@@ -38,4 +40,21 @@ func SyncFile(path string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// SyncRange calls sync_file_range. That only paces writeback, so a kernel without the system call is not an error.
+func SyncRange(file *os.File, offset, length int64, flags int) error {
+	threads.RequestAll()
+	connection, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	// Control keeps the descriptor open during a concurrent Close.
+	if closedErr := connection.Control(func(descriptor uintptr) { err = unix.SyncFileRange(int(descriptor), offset, length, flags) }); closedErr != nil {
+		return closedErr
+	}
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return os.NewSyscallError("sync_file_range", err)
 }

@@ -42,6 +42,11 @@ var getTemplate = sync.OnceValues(func() (template []byte, err error) {
 	return template, err
 })
 
+// templatePages is the pagemap.Content of getTemplate.
+type templatePages struct{ *bytes.Reader }
+
+func (p templatePages) GetSize() int64 { return p.Size() }
+
 // RowsReader returns the bytes of a row extent that an effect of the request adds.
 type RowsReader func(extent model.Extent) ([]byte, error)
 
@@ -73,7 +78,7 @@ func createDatabase(path string, update *tableUpdate) error {
 	if err != nil {
 		return err
 	}
-	return replaceWithUpdatedCopy(path, bytes.NewReader(template), update)
+	return replaceWithUpdatedCopy(path, templatePages{bytes.NewReader(template)}, update)
 }
 
 func updateDatabase(file *os.File, request *actorapi.CheckpointRequest, readRows RowsReader) error {
@@ -84,7 +89,7 @@ func updateDatabase(file *os.File, request *actorapi.CheckpointRequest, readRows
 			return err
 		}
 		if !mayAppend || r.image.GetSize() <= maxCopiedBytes || update.addsChunksTable() || update.needsErasure {
-			return replaceWithUpdatedCopy(file.Name(), io.NewSectionReader(&r.image, 0, r.image.GetSize()), update)
+			return replaceWithUpdatedCopy(file.Name(), &r.image, update)
 		}
 		transaction, err := pagemap.Begin(file, r.fileSize, &r.image, r.pages.GetPageSize())
 		if err != nil {
@@ -103,19 +108,32 @@ func appendUpdatedPages(path string, transaction *pagemap.Transaction, update *t
 		return transaction.Commit(update.encodeJournal())
 	}
 	defer transaction.Abort()
-	return replaceFile(path, io.NewSectionReader(transaction, 0, transaction.GetSize()), nil, update.encodeJournal())
+	return replaceFile(path, func(target *pagemap.File) error { return copyPages(transaction, target) }, update.encodeJournal())
 }
 
-func replaceWithUpdatedCopy(path string, pages io.Reader, update *tableUpdate) error {
-	return replaceFile(path, pages, func(copyPath string) error {
-		return withDatabase(copyPath, writeParameters, update.repo, update.hasChunks || update.addsRows, update.updateTables)
+func replaceWithUpdatedCopy(path string, pages pagemap.Content, update *tableUpdate) error {
+	return replaceFile(path, func(target *pagemap.File) (err error) {
+		if update.addsChunksTable() {
+			err = copyWithChunksPageSize(pages, target, update.repo)
+		} else {
+			err = copyPages(pages, target)
+		}
+		if err != nil {
+			return err
+		}
+		return withMountedDatabase(target, writeParameters, update.repo, update.hasChunks || update.addsRows, update.updateTables)
 	}, update.encodeJournal())
 }
 
-// replaceFile durably replaces path with a copy of pages, which change modifies unless it is nil, and journal.
-func replaceFile(path string, pages io.Reader, change func(copyPath string) error, journal []byte) error {
+func copyPages(source pagemap.Content, target *pagemap.File) error {
+	_, err := io.Copy(io.NewOffsetWriter(target, 0), io.NewSectionReader(source, 0, source.GetSize()))
+	return err
+}
+
+// replaceFile durably replaces path with the output of writePages, followed by journal.
+func replaceFile(path string, writePages func(*pagemap.File) error, journal []byte) error {
 	copyPath := path + temporarySuffix
-	err := writeCopy(copyPath, pages, change, journal)
+	err := writeCopy(copyPath, writePages, journal)
 	if err == nil {
 		err = unix.Rename(copyPath, path)
 	}
@@ -126,24 +144,17 @@ func replaceFile(path string, pages io.Reader, change func(copyPath string) erro
 	return durable.SyncDirectory(filepath.Dir(path))
 }
 
-func writeCopy(copyPath string, pages io.Reader, change func(copyPath string) error, journal []byte) error {
+func writeCopy(copyPath string, writePages func(*pagemap.File) error, journal []byte) error {
 	file, err := createFile(copyPath)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if _, err := io.Copy(file, pages); err != nil {
+	target := pagemap.NewFile(file, 0)
+	if err := writePages(target); err != nil {
 		return err
 	}
-	if change != nil {
-		if err := change(copyPath); err != nil {
-			return err
-		}
-	}
-	if _, err := file.Seek(0, io.SeekEnd); err != nil {
-		return err
-	}
-	if _, err := file.Write(journal); err != nil {
+	if _, err := target.WriteAt(journal, target.GetSize()); err != nil {
 		return err
 	}
 	return file.Sync()
@@ -152,7 +163,7 @@ func writeCopy(copyPath string, pages io.Reader, change func(copyPath string) er
 // createFile creates a new inode, which a dying worker's interrupted checkpoint cannot
 // write to, and durably creates the shard's directory if it is missing.
 func createFile(path string) (*os.File, error) {
-	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
+	const flags = os.O_RDWR | os.O_CREATE | os.O_EXCL
 	file, err := os.OpenFile(path, flags, 0o600)
 	switch {
 	case errors.Is(err, fs.ErrExist):

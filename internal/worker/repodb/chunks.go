@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
+	"gitfleet/internal/worker/repodb/pagemap"
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
 
@@ -41,9 +42,20 @@ func (s checksumSeed) getChunkSeed(extent *model.Extent, offset int64) checksumS
 	return checksumSeed(crc32.Update(uint32(s), checksumTable, binary.BigEndian.AppendUint64(extent.ID[:], uint64(offset))))
 }
 
-// addChunksTable runs outside a transaction, which VACUUM requires.
+// copyWithChunksPageSize writes the database of source to the empty file target. A plain VACUUM would
+// pass all of it through a temporary file, whose dirty pages have no bound.
+func copyWithChunksPageSize(source pagemap.Content, target *pagemap.File, repo model.RepoID) error {
+	return pagemap.Mount(target, func(targetName, _ string) error {
+		return withMountedDatabase(source, readParameters, repo, false, func(db *database) error {
+			_, err := db.connection.Exec(fmt.Sprintf("PRAGMA page_size = %d; VACUUM INTO '%s';", chunksPageSize, targetName), nil)
+			return err
+		})
+	})
+}
+
+// addChunksTable follows copyWithChunksPageSize.
 func (db *database) addChunksTable() error {
-	_, err := db.connection.Exec(fmt.Sprintf("%s PRAGMA user_version = %d; PRAGMA page_size = %d; VACUUM;", chunksSchema, chunksSchemaVersion, chunksPageSize), nil)
+	_, err := db.connection.Exec(fmt.Sprintf("%s PRAGMA user_version = %d;", chunksSchema, chunksSchemaVersion), nil)
 	return err
 }
 

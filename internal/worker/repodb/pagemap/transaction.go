@@ -17,6 +17,7 @@ const blockBytes = 4 << 10
 // The caller excludes other writers of the file.
 type Transaction struct {
 	file     *os.File
+	pages    *File
 	pageSize int64
 	// fileOffsets locates each page of the image.
 	fileOffsets []int64
@@ -28,7 +29,10 @@ type Transaction struct {
 // blockBytes zeros separate the new pages from the fileSize bytes of the file.
 func Begin(file *os.File, fileSize int64, image *Image, pageSize int64) (*Transaction, error) {
 	start := (fileSize + 2*blockBytes - 1) &^ (blockBytes - 1)
-	t := &Transaction{file: file, pageSize: pageSize, fileOffsets: make([]int64, image.size/pageSize), initialSize: fileSize, start: start, end: start}
+	t := &Transaction{
+		file: file, pages: NewFile(file, fileSize), pageSize: pageSize,
+		fileOffsets: make([]int64, image.size/pageSize), initialSize: fileSize, start: start, end: start,
+	}
 	for page := range t.fileOffsets {
 		t.fileOffsets[page], _ = image.locateBytes(int64(page) * pageSize)
 	}
@@ -68,7 +72,7 @@ func (t *Transaction) WriteAt(data []byte, offset int64) (int, error) {
 	if t.fileOffsets[page] < t.start {
 		t.fileOffsets[page] = t.allocatePage()
 	}
-	return t.file.WriteAt(data, t.fileOffsets[page])
+	return t.pages.WriteAt(data, t.fileOffsets[page])
 }
 
 func (t *Transaction) allocatePage() (fileOffset int64) {
@@ -77,8 +81,9 @@ func (t *Transaction) allocatePage() (fileOffset int64) {
 }
 
 // Truncate removes the pages of the image from the offset size.
-func (t *Transaction) Truncate(size int64) {
+func (t *Transaction) Truncate(size int64) error {
 	t.fileOffsets = t.fileOffsets[:min(size, t.GetSize())/t.pageSize]
+	return nil
 }
 
 func (t *Transaction) encodeMap() []byte {

@@ -14,10 +14,16 @@ import (
 
 const vfsName = "pagemap"
 
-// Content is an Image or a Transaction.
+// Content is an Image, a Transaction or a File.
 type Content interface {
 	io.ReaderAt
 	GetSize() int64
+}
+
+// writableContent is a Transaction or a File.
+type writableContent interface {
+	io.WriterAt
+	Truncate(size int64) error
 }
 
 var (
@@ -46,8 +52,20 @@ func (fileSystem) Open(name string, flags sqlite3vfs.OpenFlag) (sqlite3vfs.File,
 	if file, found := mountedFiles.Load(name); found {
 		return file.(*mountedFile), flags, nil
 	}
+	if flags&sqlite3vfs.OpenMainJournal != 0 {
+		return &mountedFile{content: discardedJournal{}}, flags, nil
+	}
 	return nil, 0, sqlite3vfs.CantOpenError
 }
+
+// discardedJournal is the journal of the target of VACUUM INTO, which no pragma can turn off. A failed
+// target is removed, so nothing is rolled back.
+type discardedJournal struct{}
+
+func (discardedJournal) ReadAt([]byte, int64) (int, error)         { return 0, io.EOF }
+func (discardedJournal) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
+func (discardedJournal) Truncate(int64) error                      { return nil }
+func (discardedJournal) GetSize() int64                            { return 0 }
 
 func (fileSystem) Delete(string, bool) error                          { return nil }
 func (fileSystem) Access(string, sqlite3vfs.AccessFlag) (bool, error) { return false, nil }
@@ -69,14 +87,15 @@ func (f *mountedFile) ReadAt(output []byte, offset int64) (int, error) {
 }
 
 func (f *mountedFile) WriteAt(data []byte, offset int64) (int, error) {
-	count, err := f.content.(*Transaction).WriteAt(data, offset)
+	count, err := f.content.(writableContent).WriteAt(data, offset)
 	f.err = cmp.Or(f.err, err)
 	return count, err
 }
 
 func (f *mountedFile) Truncate(size int64) error {
-	f.content.(*Transaction).Truncate(size)
-	return nil
+	err := f.content.(writableContent).Truncate(size)
+	f.err = cmp.Or(f.err, err)
+	return err
 }
 
 func (f *mountedFile) FileSize() (int64, error) { return f.content.GetSize(), nil }
