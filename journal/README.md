@@ -186,6 +186,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A merge refused its own default author](bugs/default-merge-author.md)
 - [The second push of `repo import --prune` overwrote other pushes](bugs/deferred-pruning-overwrote-push.md)
 - [A compaction expanded a repository 500 times](bugs/delta-expansion.md)
+- [The dirty pages of a checkpoint filled its worker's cgroup](bugs/dirty-checkpoint-pages.md)
 - [A transient disk error gave a push 500](bugs/disk-error-status.md)
 - [A node that was down kept a shard from adding another](bugs/down-node-delays-learner.md)
 - [The drain of a node that could not store extents did not end](bugs/drain-of-failing-extent-store.md)
