@@ -11,11 +11,12 @@ All of those were lost. n3 called n2 every second, but only the caller of that e
 ## Fix
 
 - A node that is called by one with a newer map fetches that map.
-- A node that reaches neither a placement leader nor a seed calls the members that its map lists as down.
-- A command that gives data up waits until its node has run for two of those rounds.
+- The placement leader calls the members that its map lists as down. So does a node that reaches neither that leader nor a seed.
+  Before, a returning node whose seeds and peers were all lost never rejoined.
+- A command that gives data up waits until its node has run for three of those rounds, about 3 s.
 
 The last step is a timeout, so it is no proof: a node cannot await one that it has never heard of. It fails if the later
-members still have a placement leader, or their rounds are slow. So the manual has the operator check the list of nodes first.
+members cannot reach it, or their rounds are slow. So the manual has the operator check the list of nodes first.
 A disk that is banned by this mistake keeps its data. The exact alternative is a list of the survivors in the command, which does not scale to hundreds of nodes.
 
 ## Other faults of the command

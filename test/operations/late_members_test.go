@@ -41,6 +41,27 @@ func TestForceRecover_throughANodeWithAnOldMapBansNoLaterMember(t *testing.T) {
 	}
 }
 
+// The cluster has continued on two later members. A node that never heard of those would ban both.
+func TestForceRecover_throughANodeWithAnOldMapKeepsAClusterThatHasALeader(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{"--grace-period=1s"}})
+	lost, stale := slices.Clone(c.Nodes[:2]), c.Nodes[2]
+	stale.Stop()
+	later := c.AddNode()
+	c.WaitUntilBalanced()
+	c.AddNode()
+	lost[0].Stop()
+	c.WaitUntilBalanced()
+	lost[1].Stop()
+	waitUntilDemoted(c, lost[1])
+	name := later.CreateRepository("team/late").Name
+
+	stale.Start()
+	stale.ForceRecover(lost...)
+	stale.Call(http.MethodGet, "/v1/repos/"+name, nil, nil)
+	later.Call(http.MethodGet, "/v1/repos/"+name, nil, nil)
+}
+
 // The shard keeps its leader, but only the former disk of a running node had one of its packs.
 func TestForceRecover_givesUpAPackOfANodeThatRunsOnAnEmptyDisk(t *testing.T) {
 	t.Parallel()

@@ -13,11 +13,16 @@ import (
 
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 )
 
 // discoveryPeerCount peers are tried in a round, because one may be the failed placement leader.
 const discoveryPeerCount = 2
+
+// maxSampleSize bounds the members that a node calls at once.
+const maxSampleSize = 16
 
 var discoveryWarning = rate.Sometimes{Interval: 30 * time.Second}
 
@@ -42,14 +47,31 @@ func (s *Service) discoverMap(ctx context.Context) (hasPeerAnswered bool) {
 	if hasSeedAnswered {
 		s.hasReachedSeed.Store(true)
 	} else {
-		// A member that was down may know only nodes that have been lost since, so it cannot call any other.
-		isLive := func(member plan.Node) bool { return member.Liveness == plan.Live }
-		s.fetchMapFromEach(ctx, slices.DeleteFunc(s.listSampleMembers(), isLive), func(*plan.Node) {})
+		s.callAbsentMembers(ctx)
 	}
 	if err := errors.Join(peerErr, seedErr); err != nil && time.Since(time.Unix(0, s.Identity.StartedAt)).Abs() > callTimeout && !s.isStopping.Load() {
 		discoveryWarning.Do(func() { slog.Warn("no placement leader is reachable", "error", err) })
 	}
 	return hasPeerAnswered
+}
+
+// callAbsentMembers makes a sample of the members that are down in the map fetch it, if they have returned. Such a
+// member may know only nodes that have been lost since, so it cannot call any itself.
+func (s *Service) callAbsentMembers(ctx context.Context) {
+	absent := slices.DeleteFunc(slices.Clone(s.getMap().Nodes), func(node plan.Node) bool {
+		return node.Liveness == plan.Live || node.Removed || node.ID == s.self
+	})
+	rand.Shuffle(len(absent), func(i, j int) { absent[i], absent[j] = absent[j], absent[i] })
+	s.fetchMapFromEach(ctx, absent[:min(len(absent), maxSampleSize)], func(*plan.Node) {})
+}
+
+// runLeaderDiscovery replaces discoverMap, which no node runs while it reaches a placement leader.
+func (s *Service) runLeaderDiscovery(ctx context.Context) {
+	for wait.Sleep(ctx, wait.GetAlignedDelay(getIdleInterval(len(s.getMap().liveNodes)))) {
+		if _, _, err := s.getLedGroup(model.SystemShard); err == nil {
+			s.callAbsentMembers(ctx)
+		}
+	}
 }
 
 // fetchMapFromAny tries up to maxCount endpoints in random order, until one answers.
@@ -125,7 +147,6 @@ func (s *Service) handleDiscover(ctx context.Context, caller *callerInfo) (*disc
 
 // listSampleMembers returns the members that follow this node in the map. Node ids are hashes, so those are a random sample.
 func (s *Service) listSampleMembers() []plan.Node {
-	const maxSampleSize = 16
 	nodes := s.getMap().Nodes
 	start := slices.IndexFunc(nodes, func(node plan.Node) bool { return node.ID == s.self }) + 1
 	members := slices.DeleteFunc(slices.Concat(nodes[start:], nodes[:start]), func(node plan.Node) bool { return node.ID == s.self || node.Removed })

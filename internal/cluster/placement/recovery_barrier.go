@@ -25,7 +25,8 @@ import (
 //     forks inherit from those again. By the first barrier, such a check stays valid.
 
 // discoveryRoundCount is the number of rounds in which the running members call a node that has returned.
-const discoveryRoundCount = 2
+// The first two can fall into the backoff of a failed dial.
+const discoveryRoundCount = 3
 
 // survey is what the nodes have answered to a command that gives data up.
 type survey struct {

@@ -153,6 +153,7 @@ func Start(config Config) *Service {
 	s.tasks.Go(func() { s.runKeyLeaseExtension(ctx) })
 	go s.Directory.clock.Run(ctx, s.isSoleVoter) // Close does not wait for a sample.
 	s.tasks.Go(func() { s.runRecoveryExchange(ctx) })
+	s.tasks.Go(func() { s.runLeaderDiscovery(ctx) })
 	return s
 }
 
