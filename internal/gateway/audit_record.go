@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"net/url"
 	"strings"
 	"time"
 
@@ -23,14 +24,22 @@ const (
 // describeChange returns the call's path, body and caller. Its texts contain no token.
 func (c *call) describeChange() *model.AuditRecord {
 	record := &model.AuditRecord{
-		Method: c.method, Path: auth.RedactTokens(c.request.URL.RequestURI()), RequestID: c.id,
-		ClientAddress: findClientAddress(c.request, c.config.TrustedProxies).String(), TokenID: c.claims.ID, TokenLabel: c.claims.Label,
+		Method: c.method, Path: auth.RedactTokens(formatAuditPath(c.request.URL)), RequestID: c.id,
+		ClientAddress: findClientAddress(c.request, c.config.TrustedProxies).String(),
+		TokenID:       c.claims.ID, TokenLabel: auth.RedactTokens(c.claims.Label),
 	}
 	if c.input != nil {
 		body, _ := json.Marshal(c.input) // input was decoded from JSON.
 		record.Body = auth.RedactTokens(string(body))
 	}
 	return record
+}
+
+// formatAuditPath omits the empty elements of the query, which could push its parameters beyond maxAuditTextBytes.
+func formatAuditPath(requestURL *url.URL) string {
+	compact := *requestURL
+	compact.RawQuery = strings.Join(strings.FieldsFunc(compact.RawQuery, func(r rune) bool { return r == '&' }), "&")
+	return compact.RequestURI()
 }
 
 // newAuditRecord returns the record that the log entry of the call's change stores, or nil before cluster version 5.

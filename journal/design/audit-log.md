@@ -1,5 +1,7 @@
 # Audit records are stored by the entry that makes the change
 
+The section on the seal is superseded by [the reservation](audit-seal-reservation.md).
+
 **Problem.** A record was a log line of the gateway, with an unsynced file to cover crashes. A gateway that never returned with its disk
 lost records of acknowledged changes; `TestBlockedLogOutput_lostDiskLosesNoAuditRecords` was an expected failure. Seven earlier bugs had
 each added a mechanism: pending files, replayed expiry records, and a 503 and postponed expiry while the log was blocked.

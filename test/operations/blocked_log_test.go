@@ -2,6 +2,7 @@ package operations
 
 import (
 	"bufio"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -94,20 +95,26 @@ func TestBlockedLogOutput_lostDiskLosesNoAuditRecords(t *testing.T) {
 func TestBlockedLogOutput_refusesNoChange(t *testing.T) {
 	t.Parallel()
 	c, _ := fillLogPipe(t)
-	// The log line has the whole path, so these requests exceed the 8 MiB of the node's queue.
-	path := "/v1/tokens?" + strings.Repeat("&", 9000)
+	// The log line has the whole body, so these requests exceed the 8 MiB of the node's queue.
+	labels := map[string]string{}
+	for index := range 16 {
+		labels[fmt.Sprint("key", index)] = strings.Repeat("<", 200)
+	}
 	const requestCount = 1000
 	var requests errgroup.Group
 	requests.SetLimit(16)
-	for range requestCount {
+	for index := range requestCount {
 		requests.Go(func() error {
-			return c.Nodes[faultyIndex].TryCall(http.MethodPost, path, api.TokenRequest{Namespace: "long", Access: "read"}, nil)
+			return c.Nodes[faultyIndex].TryCall(http.MethodPost, "/v1/repos", api.CreateRequest{Name: fmt.Sprint("long/", index), Labels: labels}, nil)
 		})
 	}
 	require.NoError(t, requests.Wait())
 	require.Positive(t, c.Nodes[faultyIndex].ReadMetric("gitfleet_log_dropped_lines_total"))
 	records := c.Nodes[faultyIndex].ListAuditRecords("long")
 	require.Len(t, records, requestCount)
-	require.Equal(t, path[:8<<10]+"...", records[0].Path)
+	require.Len(t, records[0].Body, 8<<10+len("..."))
+	var page api.AuditPage
+	c.Nodes[faultyIndex].Call(http.MethodGet, "/v1/namespaces/long/audit?limit=1000", nil, &page)
+	require.Less(t, len(page.Records), 100, "a page of large records ends early")
 	c.Nodes[faultyIndex].Kill() // A stop would wait for a reader of the pipe.
 }

@@ -2,12 +2,16 @@ package product
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -88,4 +92,51 @@ func TestAuditEndpointListsEachChangeOnce(t *testing.T) {
 	require.ElementsMatch(t, []string{
 		"DELETE /v1/tokens/" + manager.ID + "  applied", "POST /v1/cluster/nodes/absent/drain  started", "POST /v1/cluster/nodes/absent/drain  refused",
 	}, summarizeAuditRecords(f.Nodes[0].ListAuditRecords(model.ClusterAuditLog)))
+}
+
+func TestAuditRecordHasTheWholeQueryAndNoToken(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 2})
+	manager := f.mintToken(api.TokenRequest{Namespace: "team", Access: api.AccessWrite, Label: f.AdminToken})
+	f.Nodes[0].CreateRepository("team/app")
+	f.requireStatus(204, manager.Token, "DELETE", "/v1/repos/team/app?"+strings.Repeat("&", 9000)+"purge=true", nil)
+	records := f.Nodes[0].ListAuditRecords("team")
+	require.Contains(t, summarizeAuditRecords(records), "DELETE /v1/repos/team/app?purge=true team/app applied")
+	require.NotContains(t, fmt.Sprint(records), f.AdminToken)
+}
+
+func TestAuditRecordsOfAClusterOperationAreInOrder(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 16})
+	const path = "/v1/cluster/nodes/absent/drain"
+	var expected []string
+	for range 50 {
+		f.requireStatus(404, f.AdminToken, "POST", path, nil)
+		expected = append(expected, "started", "refused")
+	}
+	outcomesByRequest := map[string][]string{}
+	for _, record := range f.Nodes[0].ListAuditRecords(model.ClusterAuditLog) {
+		outcomesByRequest[record.RequestID] = append(outcomesByRequest[record.RequestID], record.Outcome)
+	}
+	require.Equal(t, expected, slices.Concat(slices.Collect(maps.Values(outcomesByRequest))...))
+}
+
+func TestAuditRecordsOfOneTokenAreBounded(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 1})
+	const maxBytes = 64 << 10
+	base := decodeJSON[api.Repository](t, f.requireStatus(201, f.AdminToken, "POST", "/v1/repos", api.CreateRequest{Name: "team/app", MaxBytes: maxBytes}))
+	agent := testcluster.NewClient(t, f.Nodes[0].URL, base.Token)
+	fork := api.ForkRequest{Name: "team/fork", Labels: map[string]string{}}
+	for index := range 16 {
+		fork.Labels[fmt.Sprint("key", index)] = strings.Repeat("x", 200)
+	}
+	for range 64 {
+		if agent.TryCall("POST", "/v1/repos/team/app/forks", fork, nil) != nil {
+			break
+		}
+		f.requireStatus(204, f.AdminToken, "DELETE", "/v1/repos/team/fork?purge=true", nil)
+	}
+	byteCount := 0
+	for _, record := range f.Nodes[0].ListAuditRecords("team") {
+		byteCount += len(record.Body)
+	}
+	knownbug.ExpectFailure(t, "no quota covers audit records", func(t require.TestingT) { require.Less(t, byteCount, 2*maxBytes) })
 }

@@ -17,15 +17,19 @@ type auditShardModel struct {
 	positions []model.AuditPosition
 }
 
-func (s *auditShardModel) readPage(call *shardapi.ReadAuditCall) shardapi.AuditPage {
-	s.seal = max(s.seal, call.MinSeal)
-	page := shardapi.AuditPage{Seal: s.seal}
+// Every seventh record is large enough to end a page early.
+func (s *auditShardModel) readPage(call *shardapi.ReadAuditCall) (page shardapi.AuditPage) {
+	s.seal = max(s.seal, call.Until.Sequence)
 	for _, position := range s.positions {
-		if position.Compare(call.After) > 0 {
-			page.Entries = append(page.Entries, shardapi.AuditEntry{Position: position})
+		if position.Compare(call.After) > 0 && (call.Until.Sequence == 0 || position.Compare(call.Until) <= 0) {
+			entry := shardapi.AuditEntry{Position: position}
+			if position.Sequence%7 == 0 {
+				entry.TextBytes = maxAuditPageTextBytes / 4
+			}
+			page.Entries = append(page.Entries, entry)
 		}
 	}
-	page.Truncate(call.ShardLimit)
+	page.KeepFirst(call.Limit)
 	return page
 }
 
@@ -47,7 +51,7 @@ func TestReadSealedAuditPage_returnsEachRecordOnceWhileShardsAddRecords(t *testi
 		call := shardapi.ReadAuditCall{Limit: 1 + random.IntN(80)}
 		for round := 0; round < 20 || len(returned) < len(stored); round++ {
 			storedCount := len(stored)
-			page, err := readSealedAuditPage(call, len(shards), func(call *shardapi.ReadAuditCall) (shardapi.AuditPage, error) {
+			page, err := readSealedAuditPage(call, func(call *shardapi.ReadAuditCall) (shardapi.AuditPage, error) {
 				var parts []shardapi.AuditPage
 				for index := range shards {
 					if round < 20 {
@@ -62,9 +66,12 @@ func TestReadSealedAuditPage_returnsEachRecordOnceWhileShardsAddRecords(t *testi
 			require.NoError(t, err)
 			require.LessOrEqual(t, len(page.Entries), call.Limit)
 			require.True(t, round < 20 || len(page.Entries) > 0, "seed %d: a record precedes a returned cursor", seed)
+			textBytes := 0
 			for _, entry := range page.Entries {
 				returned, call.After = append(returned, entry.Position), entry.Position
+				textBytes += entry.TextBytes
 			}
+			require.LessOrEqual(t, textBytes, maxAuditPageTextBytes, "seed %d", seed)
 			isUnread := func(position model.AuditPosition) bool { return position.Compare(call.After) > 0 }
 			require.True(t, page.HasMore || !slices.ContainsFunc(stored[:storedCount], isUnread), "seed %d: the last page lacks an earlier record", seed)
 		}

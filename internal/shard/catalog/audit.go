@@ -14,17 +14,16 @@ import (
 
 const (
 	auditRetention = 72 * time.Hour
-	// The records of one namespace and one auditExpiryStep share a row of expiryTable.
-	auditExpiryStep           = time.Minute
-	maxAuditRemovalsPerExpiry = 64
-	// A sequence number follows the time in microseconds.
-	sequencesPerMillisecond = 1000
+	// auditExpiryStep rounds the deadlines of records up, so that one Expire removes many.
+	auditExpiryStep = 10 * time.Second
 )
 
 func makeAuditPrefix(namespace string) string { return auditTable + namespace + "/" }
 
 // applyWithAudit is applyOnce, and stores command.Audit if the command made the change that it describes.
 func (c *Catalog) applyWithAudit(command *Command) Outcome {
+	c.raiseNumber(auditSealKey, command.SealAudit)
+	c.raiseNumber(auditReservationKey, command.ReserveAudit)
 	if command.Audit == nil {
 		return c.applyOnce(command)
 	}
@@ -105,40 +104,26 @@ func NewExpiryRecord(repository *model.Repository, index uint64) *model.AuditRec
 	return record
 }
 
+// addAuditRecord derives the deadline from now alone, because the seal can be far from the time.
 func (c *Catalog) addAuditRecord(record *model.AuditRecord, now int64) {
 	record.Time = now
-	sequence, prefix := c.sealAuditLogs(c.GetAuditSeal()+1, now), makeAuditPrefix(record.Namespace)
-	c.insertRow(appendNumber(prefix, sequence), record)
-	step := uint64(auditExpiryStep.Milliseconds() * sequencesPerMillisecond)
-	end := (sequence/step + 1) * step
-	c.scheduleExpiry(int64(end/sequencesPerMillisecond)+auditRetention.Milliseconds(), appendNumber(prefix, end))
+	sequence := c.GetAuditSeal() + 1
+	c.raiseNumber(auditSealKey, sequence)
+	key, step := appendNumber(makeAuditPrefix(record.Namespace), sequence), auditExpiryStep.Milliseconds()
+	c.insertRow(key, record)
+	c.scheduleExpiry((now/step+1)*step+auditRetention.Milliseconds(), key)
 }
 
 // GetAuditSeal returns a sequence number that every future record of the shard exceeds.
 func (c *Catalog) GetAuditSeal() uint64 { return c.getNumber(auditSealKey) }
 
-// sealAuditLogs raises the seal to at least sequence and to the time now, and returns it.
-func (c *Catalog) sealAuditLogs(sequence uint64, now int64) uint64 {
-	sequence = max(sequence, c.GetAuditSeal(), uint64(max(now, 0))*sequencesPerMillisecond)
-	c.putRow(auditSealKey, new(numberRow(sequence)))
-	return sequence
-}
+// GetAuditReservation returns the highest Command.ReserveAudit so far.
+func (c *Catalog) GetAuditReservation() uint64 { return c.getNumber(auditReservationKey) }
 
-// expireAuditRecords removes some of the records that sort before endKey. It reports whether none is left.
-func (c *Catalog) expireAuditRecords(endKey string) (isFinished bool) {
-	namespace, end, _ := strings.Cut(endKey[len(auditTable):], "/")
-	var sequences []uint64
-	for sequence := range c.ListAuditRecords(namespace, 0) {
-		if sequence >= parseNumber(end) || len(sequences) == maxAuditRemovalsPerExpiry {
-			break
-		}
-		sequences = append(sequences, sequence)
-	}
-	for _, sequence := range sequences {
-		c.removeRow(appendNumber(makeAuditPrefix(namespace), sequence))
-		c.putRow(expiredAuditTable+namespace, new(numberRow(sequence)))
-	}
-	return len(sequences) < maxAuditRemovalsPerExpiry
+func (c *Catalog) removeAuditRecord(key string) {
+	namespace, sequence, _ := strings.Cut(key[len(auditTable):], "/")
+	c.removeRow(key)
+	c.raiseNumber(expiredAuditTable+namespace, parseNumber(sequence))
 }
 
 // GetLastExpiredAuditSequence returns the sequence number of the newest record of namespace that has expired, or 0.
@@ -163,4 +148,11 @@ func (c *Catalog) getNumber(key string) uint64 {
 		return uint64(*row)
 	}
 	return 0
+}
+
+// raiseNumber sets the numberRow under key to number, unless it is at least that.
+func (c *Catalog) raiseNumber(key string, number uint64) {
+	if number != 0 && number > c.getNumber(key) {
+		c.putRow(key, new(numberRow(number)))
+	}
 }

@@ -38,9 +38,10 @@ func TestApply_storesAnAuditRecordOnlyWithAChange(t *testing.T) {
 	require.Equal(t, []string{"creation", "revocation", "revocation of kept tokens"}, listAuditedRequests(reloadCatalog(c)))
 }
 
+// The seal is far ahead of the time, as after all clocks have been wrong.
 func TestAuditRecords_followTheSealAndExpireOnlyByAge(t *testing.T) {
 	t.Parallel()
-	const recordCount, sealedSequence = 3 * maxAuditRemovalsPerExpiry, 5_000_000
+	const recordCount, sealedSequence = 2 * MaxExpiriesPerCommand, 1 << 60
 	c := New(MemoryStore{}, 0, nullObserver{})
 	addRecord := func(requestID string, now int64) {
 		applyAudited(t, c, requestID, Command{Time: now, PutIdempotencyRecord: []byte{0}})

@@ -192,8 +192,6 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		c.markLostLayers(command.MarkLostLayers)
 	case command.AddClonedTips != nil:
 		c.addClonedTips(command.AddClonedTips)
-	case command.SealAudit != 0:
-		c.sealAuditLogs(command.SealAudit, command.Time)
 	case command.Collect:
 		c.continueCollection()
 	case command.Expire:

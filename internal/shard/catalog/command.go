@@ -40,6 +40,10 @@ type Command struct {
 	PushRecords []int `msg:"fl,omitempty"`
 	// Audit, from cluster version 5, is stored if the operation makes its change.
 	Audit *model.AuditRecord `msg:"au,omitempty"`
+	// SealAudit, from cluster version 5, is exceeded by the sequence numbers of this command's audit records and of
+	// all later ones. ReserveAudit is exceeded by those of later terms. Neither needs an operation.
+	SealAudit    uint64 `msg:"as,omitempty"`
+	ReserveAudit uint64 `msg:"ar,omitempty"`
 
 	// Create adds a live repository or a pending fork.
 	Create     *model.Repository `msg:"cr,omitempty"`
@@ -97,8 +101,6 @@ type Command struct {
 	AddClonedTips *ClonedTips `msg:"ct,omitempty"`
 	// PutIdempotencyRecord is recorded under Idempotency and Attempts.
 	PutIdempotencyRecord []byte `msg:"pr,omitempty"`
-	// SealAudit, from cluster version 5, makes the sequence numbers of all later audit records exceed it.
-	SealAudit uint64 `msg:"as,omitempty"`
 	// Collect continues the search for unreadable extents that earlier commands left unfinished.
 	Collect bool `msg:"cl,omitempty"`
 	// Expire removes a batch of repositories, idempotency records and revocations that expired by Time.

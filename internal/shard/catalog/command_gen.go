@@ -284,8 +284,8 @@ func (z CollectionResult) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(49)
-	var zb0001Mask uint64 /* 49 bits */
+	zb0001Len := uint32(50)
+	var zb0001Mask uint64 /* 50 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -335,153 +335,157 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Create == nil {
+	if z.SealAudit == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Pin == nil {
+	if z.ReserveAudit == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.FinishFork == nil {
+	if z.Create == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.AbortFork == nil {
+	if z.Pin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Update == nil {
+	if z.FinishFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Delete == nil {
+	if z.AbortFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Unpin == nil {
+	if z.Update == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Restore == nil {
+	if z.Delete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Import == nil {
+	if z.Unpin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.EndRestoreWindow == nil {
+	if z.Restore == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Purge == nil {
+	if z.Import == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Commit == nil {
+	if z.EndRestoreWindow == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.OpenStage == 0 {
+	if z.Purge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.DiscardStage == 0 {
+	if z.Commit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Resolve == nil {
+	if z.OpenStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Revoke == nil {
+	if z.DiscardStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Derive == nil {
+	if z.Resolve == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.AppendEvents == nil {
+	if z.Revoke == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.TrimOutbox == nil {
+	if z.Derive == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.FeedDeliveries == nil {
+	if z.AppendEvents == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.CreditCopies == nil {
+	if z.TrimOutbox == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Recovery == nil {
+	if z.FeedDeliveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.RestorePins == nil {
+	if z.CreditCopies == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.RecordPins == nil {
+	if z.Recovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.MarkLost == nil {
+	if z.RestorePins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.ClearLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.ReviewLineage == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.FreezeLineage == nil {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.FinishReview == nil {
+	if z.ReviewLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.FinishCollection == nil {
+	if z.FreezeLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.MarkGarbage == nil {
+	if z.FinishReview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.MarkLostLayers == nil {
+	if z.FinishCollection == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.AddClonedTips == nil {
+	if z.MarkGarbage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.MarkLostLayers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.SealAudit == 0 {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Collect == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Expire == false {
+	if z.Collect == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -589,6 +593,16 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "as"
+			o = append(o, 0xa2, 0x61, 0x73)
+			o = msgp.AppendUint64(o, z.SealAudit)
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "ar"
+			o = append(o, 0xa2, 0x61, 0x72)
+			o = msgp.AppendUint64(o, z.ReserveAudit)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "cr"
 			o = append(o, 0xa2, 0x63, 0x72)
 			if z.Create == nil {
@@ -601,7 +615,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "pi"
 			o = append(o, 0xa2, 0x70, 0x69)
 			if z.Pin == nil {
@@ -614,7 +628,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "ff"
 			o = append(o, 0xa2, 0x66, 0x66)
 			if z.FinishFork == nil {
@@ -627,7 +641,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "af"
 			o = append(o, 0xa2, 0x61, 0x66)
 			if z.AbortFork == nil {
@@ -640,7 +654,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "up"
 			o = append(o, 0xa2, 0x75, 0x70)
 			if z.Update == nil {
@@ -663,7 +677,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "de"
 			o = append(o, 0xa2, 0x64, 0x65)
 			if z.Delete == nil {
@@ -676,7 +690,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "un"
 			o = append(o, 0xa2, 0x75, 0x6e)
 			if z.Unpin == nil {
@@ -699,7 +713,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "rt"
 			o = append(o, 0xa2, 0x72, 0x74)
 			if z.Restore == nil {
@@ -729,7 +743,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "im"
 			o = append(o, 0xa2, 0x69, 0x6d)
 			if z.Import == nil {
@@ -742,7 +756,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "rr"
 			o = append(o, 0xa2, 0x72, 0x72)
 			if z.EndRestoreWindow == nil {
@@ -755,7 +769,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			if z.Purge == nil {
@@ -768,7 +782,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "co"
 			o = append(o, 0xa2, 0x63, 0x6f)
 			if z.Commit == nil {
@@ -781,17 +795,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "os"
 			o = append(o, 0xa2, 0x6f, 0x73)
 			o = msgp.AppendUint64(o, z.OpenStage)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "ds"
 			o = append(o, 0xa2, 0x64, 0x73)
 			o = msgp.AppendUint64(o, z.DiscardStage)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "rs"
 			o = append(o, 0xa2, 0x72, 0x73)
 			if z.Resolve == nil {
@@ -804,7 +818,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "rv"
 			o = append(o, 0xa2, 0x72, 0x76)
 			if z.Revoke == nil {
@@ -817,7 +831,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "dt"
 			o = append(o, 0xa2, 0x64, 0x74)
 			if z.Derive == nil {
@@ -843,7 +857,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Derive.ExpiresAt)
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "fa"
 			o = append(o, 0xa2, 0x66, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AppendEvents)))
@@ -859,7 +873,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "fk"
 			o = append(o, 0xa2, 0x66, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.TrimOutbox)))
@@ -867,7 +881,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.TrimOutbox[za0006])
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "fd"
 			o = append(o, 0xa2, 0x66, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FeedDeliveries)))
@@ -889,7 +903,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "qc"
 			o = append(o, 0xa2, 0x71, 0x63)
 			if z.CreditCopies == nil {
@@ -908,7 +922,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.CreditCopies.CopiedBytes)
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.Recovery == nil {
@@ -927,7 +941,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Recovery.Phase))
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
@@ -939,7 +953,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "ra"
 			o = append(o, 0xa2, 0x72, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
@@ -951,7 +965,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "ml"
 			o = append(o, 0xa2, 0x6d, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
@@ -973,7 +987,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "ul"
 			o = append(o, 0xa2, 0x75, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
@@ -995,7 +1009,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "hr"
 			o = append(o, 0xa2, 0x68, 0x72)
 			if z.ReviewLineage == nil {
@@ -1008,7 +1022,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "hz"
 			o = append(o, 0xa2, 0x68, 0x7a)
 			if z.FreezeLineage == nil {
@@ -1021,7 +1035,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "hf"
 			o = append(o, 0xa2, 0x68, 0x66)
 			if z.FinishReview == nil {
@@ -1058,7 +1072,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "hc"
 			o = append(o, 0xa2, 0x68, 0x63)
 			if z.FinishCollection == nil {
@@ -1071,7 +1085,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "hm"
 			o = append(o, 0xa2, 0x68, 0x6d)
 			if z.MarkGarbage == nil {
@@ -1084,7 +1098,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "hl"
 			o = append(o, 0xa2, 0x68, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLostLayers)))
@@ -1106,7 +1120,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "ct"
 			o = append(o, 0xa2, 0x63, 0x74)
 			if z.AddClonedTips == nil {
@@ -1143,22 +1157,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
-			// string "as"
-			o = append(o, 0xa2, 0x61, 0x73)
-			o = msgp.AppendUint64(o, z.SealAudit)
-		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1330,6 +1339,18 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Audit")
 					return
 				}
+			}
+		case "as":
+			z.SealAudit, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SealAudit")
+				return
+			}
+		case "ar":
+			z.ReserveAudit, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReserveAudit")
+				return
 			}
 		case "cr":
 			if msgp.IsNil(bts) {
@@ -2273,12 +2294,6 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PutIdempotencyRecord")
 				return
 			}
-		case "as":
-			z.SealAudit, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SealAudit")
-				return
-			}
 		case "cl":
 			z.Collect, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2329,7 +2344,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Audit.Msgsize()
 	}
-	s += 3
+	s += 3 + msgp.Uint64Size + 3 + msgp.Uint64Size + 3
 	if z.Create == nil {
 		s += msgp.NilSize
 	} else {
@@ -2499,7 +2514,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 2 + z.AddClonedTips.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.AddClonedTips.Hashes)
 	}
-	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3 + msgp.Uint64Size + 3 + msgp.BoolSize + 3 + msgp.BoolSize
+	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3 + msgp.BoolSize + 3 + msgp.BoolSize
 	return
 }
 

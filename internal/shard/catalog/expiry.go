@@ -77,9 +77,8 @@ func (c *Catalog) expireRows(command *Command) (expired []*model.Repository) {
 		case importTable:
 			c.expireImport(key[1:])
 		case auditTable:
-			if c.expireAuditRecords(key) {
-				c.removeRow(expiryTable + suffix)
-			}
+			c.removeRow(expiryTable + suffix)
+			c.removeAuditRecord(key)
 		case feedTable:
 			c.removeFeedRow(key)
 		case idempotencyRecordTable:

@@ -16,6 +16,7 @@ const (
 	lastExpiryKey          = "X" // -> lastExpiryRow; only release 06eae7c reads it
 	attemptLogKey          = "a" // -> attemptLog
 	auditSealKey           = "S" // -> numberRow (see GetAuditSeal)
+	auditReservationKey    = "R" // -> numberRow (see GetAuditReservation)
 	auditTable             = "A" // namespace, "/", sequence number -> model.AuditRecord
 	expiredAuditTable      = "B" // namespace -> numberRow (sequence number of its last expired audit record)
 	keptTokenTable         = "K" // token id -> numberRow (unused); present once the revocation of its kept tokens is audited

@@ -2,40 +2,89 @@ package owner
 
 import (
 	"context"
+	"math"
 
+	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/worker/actorapi"
 )
 
-// readAudit writes a log entry only if the shard's seal is below call.MinSeal.
-func (l leader) readAudit(ctx context.Context, call *shardapi.ReadAuditCall) (*shardapi.AuditPage, error) {
-	seal, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetAuditSeal)
-	if err == nil && seal < call.MinSeal {
-		_, err = l.propose(&catalog.Command{SealAudit: call.MinSeal})
+func (s *Service) handleAuditReads(host *multiraft.Host) {
+	read := func(ctx context.Context, call *shardapi.ReadAuditCall) (*shardapi.AuditPage, error) {
+		return s.readAudit(ctx, host, call)
 	}
+	shardapi.ReadAudit.Handle(s.config.Network.Mux(), read)
+	shardapi.ReadAuditOfShards.Handle(s.config.Network.Mux(), read)
+}
+
+// readAudit merges the records of call.Shards. It fails unless this node leads them all.
+func (s *Service) readAudit(ctx context.Context, host *multiraft.Host, call *shardapi.ReadAuditCall) (*shardapi.AuditPage, error) {
+	leaders, groups, err := s.findLeaders(call.Shards)
 	if err != nil {
 		return nil, err
 	}
-	page := new(shardapi.AuditPage)
-	return page, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		firstSequence := call.After.Sequence
-		if l.shard.id <= call.After.Shard {
-			firstSequence++
+	// A seal in memory counts only if the leadership is confirmed after it.
+	if err := sealAuditLogs(leaders, call.Until.Sequence); err != nil {
+		return nil, err
+	}
+	if err := host.ConfirmLeaderships(ctx, groups); err != nil {
+		return nil, err
+	}
+	page, until := new(shardapi.AuditPage), call.Until
+	if until.Sequence == 0 {
+		until.Sequence = math.MaxUint64
+	}
+	for _, l := range leaders {
+		err := l.replica.ViewCatalog(func(c *catalog.Catalog) error {
+			appendAuditEntries(page, c, l.shard.id, call, until)
+			return checkToken(c, call.Token)
+		})
+		if err != nil {
+			return nil, err
 		}
-		page.Seal = c.GetAuditSeal()
-		page.HasExpired = call.After.Sequence > 0 && c.GetLastExpiredAuditSequence(call.Namespace) >= firstSequence
-		for sequence, record := range c.ListAuditRecords(call.Namespace, firstSequence) {
-			if page.HasMore = len(page.Entries) == call.ShardLimit; page.HasMore {
-				break
-			}
-			position := model.AuditPosition{Sequence: sequence, Shard: l.shard.id}
-			page.Entries = append(page.Entries, shardapi.AuditEntry{Position: position, Record: record})
+		// Otherwise each of thousands of shards would be read up to call.Limit.
+		if len(page.Entries) > call.Limit+call.Limit/2 {
+			page.KeepFirst(call.Limit)
+			until = page.Entries[call.Limit-1].Position
 		}
-		return checkToken(c, call.Token)
-	})
+	}
+	page.KeepFirst(call.Limit)
+	return page, nil
+}
+
+// appendAuditEntries appends the first call.Limit entries of c that follow call.After and do not follow until.
+func appendAuditEntries(page *shardapi.AuditPage, c *catalog.Catalog, shard model.ShardID, call *shardapi.ReadAuditCall, until model.AuditPosition) {
+	firstSequence, maxLength := call.After.Sequence, len(page.Entries)+call.Limit
+	if shard <= call.After.Shard {
+		firstSequence++
+	}
+	page.HasExpired = page.HasExpired || call.After.Sequence > 0 && c.GetLastExpiredAuditSequence(call.Namespace) >= firstSequence
+	if c.GetAuditSeal() < firstSequence {
+		return
+	}
+	for sequence, record := range c.ListAuditRecords(call.Namespace, firstSequence) {
+		entry := shardapi.AuditEntry{Position: model.AuditPosition{Sequence: sequence, Shard: shard}}
+		entry.TextBytes = len(record.Path) + len(record.Body)
+		if len(page.Entries) == maxLength || entry.Position.Compare(until) > 0 {
+			return
+		}
+		if call.Until.Sequence != 0 {
+			entry.Record = record
+		}
+		page.Entries = append(page.Entries, entry)
+	}
+}
+
+// checkSpaceForAudit keeps a change that a token can repeat without end from taking the space that deletions need.
+// record may be nil.
+func (l leader) checkSpaceForAudit(record *model.AuditRecord) error {
+	if record == nil {
+		return nil
+	}
+	return l.service.config.Disk.CheckOwnerSpace(diskspace.MinForAuditedChanges)
 }
 
 func (l leader) appendAudit(_ context.Context, call *shardapi.AppendAuditCall) (*actorapi.Empty, error) {

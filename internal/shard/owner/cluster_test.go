@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -44,6 +45,8 @@ type testCluster struct {
 	// stepHook is that of every node, and retention its RestoreWindow and UnreachableRetention.
 	stepHook  stepHook
 	retention time.Duration
+	// ownerDisk, if not nil, replaces the free space that the owners see.
+	ownerDisk *diskspace.Monitor
 	// shardEpoch is what the nodes have stored of the recoveries of every shard.
 	shardEpoch atomic.Uint64
 	// isAtMinVersion is set while nodes of the previous release may be running.
@@ -129,7 +132,7 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 	require.NoError(t, err)
 	n.Service = NewService(Config{
 		Clock:              c.openClock(n.network),
-		MaxRepositoryBytes: 1 << 30, Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: disk,
+		MaxRepositoryBytes: 1 << 30, Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: cmp.Or(c.ownerDisk, disk),
 		RestoreWindow: c.retention, UnreachableRetention: c.retention, stepHook: c.stepHook,
 		GetShardEpoch:     func(model.ShardID) uint64 { return c.shardEpoch.Load() },
 		GetCommittedEpoch: func(model.ShardID) model.RecoveryEpoch { return 0 },

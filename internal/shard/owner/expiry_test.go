@@ -8,7 +8,6 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/shard/shardapi"
 )
 
 func TestExpiry_hasOneAuditRecordAfterItsProposerHasLostTheLeadership(t *testing.T) {
@@ -21,11 +20,10 @@ func TestExpiry_hasOneAuditRecordAfterItsProposerHasLostTheLeadership(t *testing
 	requireCommand(t, l, catalog.Command{Expire: true, Time: expiresAt})
 	l = second.takeLeadership(first)
 	requireCommand(t, l, catalog.Command{Expire: true, Time: expiresAt})
-	page, err := l.readAudit(t.Context(), &shardapi.ReadAuditCall{Namespace: "a", ShardLimit: 10})
-	require.NoError(t, err)
-	require.Len(t, page.Entries, 1)
-	require.Equal(t, id, page.Entries[0].Record.RepoID)
-	require.Equal(t, model.ExpiryMethod, page.Entries[0].Record.Method)
+	entries := second.readAuditEntries()
+	require.Len(t, entries, 1)
+	require.Equal(t, id, entries[0].Record.RepoID)
+	require.Equal(t, model.ExpiryMethod, entries[0].Record.Method)
 }
 
 func TestReclaimSpace_leavesNoEarlierHolderOfTheNameToRestore(t *testing.T) {

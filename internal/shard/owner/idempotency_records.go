@@ -36,6 +36,9 @@ func (l leader) putIdempotencyRecord(ctx context.Context, target *shardapi.Targe
 	if err := l.admitWrite(ctx, func(c *catalog.Catalog) error { return l.checkIdempotencyLimit(c, target, &call.Idempotency) }); err != nil {
 		return nil, err
 	}
+	if err := l.checkSpaceForAudit(call.Audit); err != nil {
+		return nil, err
+	}
 	command := &catalog.Command{Idempotency: l.chargeIdempotency(target, &call.Idempotency), PutIdempotencyRecord: call.IdempotencyRecord, Audit: call.Audit}
 	outcome, err := l.propose(l.requireToken(command, target))
 	return &shardapi.IdempotencyRecordResponse{Found: true, IdempotencyRecord: outcome.Result}, err

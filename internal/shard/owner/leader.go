@@ -84,6 +84,12 @@ func (l leader) propose(command *catalog.Command) (catalog.Outcome, error) {
 	if err := command.SetVersion(l.service.config.Directory.GetClusterVersion()); err != nil {
 		return catalog.Outcome{}, err
 	}
+	if needsAuditSeal(command) {
+		if err := l.shard.auditSealer.beginProposal(l, command); err != nil {
+			return catalog.Outcome{}, err
+		}
+		defer l.shard.auditSealer.endProposal()
+	}
 	entry := command.Encode()
 	result, err := runStep(l.service, proposalStep, entry, func() (any, error) { return l.group.Propose(l.term, entry) })
 	if err != nil {

@@ -26,14 +26,9 @@ func (s *Service) handleListCalls(host *multiraft.Host) {
 
 // listRepositories concatenates the pages of the shards of call. It fails unless this node leads them all.
 func (s *Service) listRepositories(ctx context.Context, host *multiraft.Host, call *shardapi.ListCall) (*shardapi.Repositories, error) {
-	leaders := make([]leader, len(call.Shards))
-	groups := make([]*multiraft.Group, len(call.Shards))
-	for index, shard := range call.Shards {
-		l, err := s.findLeader(func(int) model.ShardID { return shard })
-		if err != nil {
-			return nil, err
-		}
-		leaders[index], groups[index] = l, l.group
+	leaders, groups, err := s.findLeaders(call.Shards)
+	if err != nil {
+		return nil, err
 	}
 	if err := host.ConfirmLeaderships(ctx, groups); err != nil {
 		return nil, err
@@ -47,6 +42,19 @@ func (s *Service) listRepositories(ctx context.Context, host *multiraft.Host, ca
 		repositories = append(repositories, page...)
 	}
 	return &repositories, nil
+}
+
+// findLeaders returns the leader and the group of each of shards. It fails unless this node leads them all.
+func (s *Service) findLeaders(shards []model.ShardID) ([]leader, []*multiraft.Group, error) {
+	leaders, groups := make([]leader, len(shards)), make([]*multiraft.Group, len(shards))
+	for index, shard := range shards {
+		l, err := s.findLeader(func(int) model.ShardID { return shard })
+		if err != nil {
+			return nil, nil, err
+		}
+		leaders[index], groups[index] = l, l.group
+	}
+	return leaders, groups, nil
 }
 
 func (l leader) readPage(call *shardapi.ListCall) (page shardapi.Repositories, err error) {

@@ -101,6 +101,11 @@ func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 	if idempotencyRecord != nil {
 		return &shardapi.WriteResponse{Result: idempotencyRecord, Index: call.Attempt.BaseIndex, IsReplay: true}, nil
 	}
+	if command.Delete == nil && command.EndRestoreWindow == nil {
+		if err := l.checkSpaceForAudit(call.Target.Audit); err != nil {
+			return nil, err
+		}
+	}
 	command.Audit = call.Target.Audit
 	return l.proposeAttempt(l.requireToken(command, &call.Target), call.Attempt, call.Idempotency)
 }

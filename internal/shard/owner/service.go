@@ -133,7 +133,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.ReadFeed, leader.readFeed)
 	handleOnLeader(s, appendEventsMethod, leader.appendEvents)
 	handleOnLeader(s, listFeedDeliveriesMethod, leader.listFeedDeliveries)
-	handleOnLeader(s, shardapi.ReadAudit, leader.readAudit)
+	s.handleAuditReads(host)
 	handleOnLeader(s, shardapi.AppendAudit, leader.appendAudit)
 	handleOnLeader(s, shardapi.GetUsage, leader.getUsage)
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)

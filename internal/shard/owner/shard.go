@@ -26,6 +26,7 @@ type shard struct {
 	// enteredTerm is the last term in which enterEpoch succeeded.
 	enteredTerm atomic.Uint64
 	clock       clock.TermClock
+	auditSealer auditSealer
 	writes      writeQueues
 	pins        pinBatcher
 	outbox      atomic.Pointer[outbox]

@@ -10,8 +10,10 @@ import (
 
 // These methods are safe to repeat, and need cluster version 5.
 var (
-	ReadAudit   = transport.NewMethod[ReadAuditCall, AuditPage](220).WithTimeout(transport.ShortTimeout)
-	AppendAudit = transport.NewMethod[AppendAuditCall, actorapi.Empty](221).WithTimeout(transport.ShortTimeout)
+	ReadAudit = transport.NewMethod[ReadAuditCall, AuditPage](220).WithTimeout(transport.ShortTimeout)
+	// ReadAuditOfShards fails unless the node leads each of ReadAuditCall.Shards.
+	ReadAuditOfShards = transport.NewMethod[ReadAuditCall, AuditPage](223).WithTimeout(transport.ShortTimeout)
+	AppendAudit       = transport.NewMethod[AppendAuditCall, actorapi.Empty](221).WithTimeout(transport.ShortTimeout)
 )
 
 // AppendAuditCall stores a record that accompanies no change of Shard, once for each Key.
@@ -26,55 +28,40 @@ func (c *AppendAuditCall) FindShard(int) model.ShardID { return c.Shard }
 
 // ReadAuditCall asks for the first Limit audit records of Namespace that follow After.
 type ReadAuditCall struct {
-	Shard     model.ShardID
+	// Shards has one element for ReadAudit.
+	Shards    []model.ShardID
 	Namespace string
 	Token     model.TokenID
 	After     model.AuditPosition
 	Limit     int
-	// ShardLimit replaces Limit for one shard, and MinSeal is the lowest Seal that it may return.
-	ShardLimit int
-	MinSeal    uint64
+	// Until is the last position to read. The shards first ensure that they will store no further record up to it.
+	// If it is zero, the call has no such bound, and returns only positions.
+	Until model.AuditPosition
 }
 
 // FindShard implements Routable.
-func (c *ReadAuditCall) FindShard(int) model.ShardID { return c.Shard }
+func (c *ReadAuditCall) FindShard(int) model.ShardID { return c.Shards[0] }
 
 // AuditEntry is a stored audit record.
 type AuditEntry struct {
 	Position model.AuditPosition `msg:"p"`
-	Record   *model.AuditRecord  `msg:"r"`
+	// TextBytes is the size of the path and body of Record, also if that is omitted.
+	TextBytes int                `msg:"b"`
+	Record    *model.AuditRecord `msg:"r"`
 }
 
 // AuditPage is a prefix of the stored records that a ReadAuditCall selects in some shards.
 type AuditPage struct {
 	// Entries is sorted by position.
 	Entries []AuditEntry
-	// HasMore is set if a stored record follows Entries, which is then not empty.
+	// HasMore is set by Backend.ReadAuditLog if a record follows Entries.
 	HasMore bool
-	// Seal is below the sequence number of every record that those shards store later.
-	Seal uint64
 	// HasExpired is set if a record after ReadAuditCall.After has expired.
 	HasExpired bool
 }
 
-// Truncate removes the entries from index count on.
-func (p *AuditPage) Truncate(count int) {
-	if count < len(p.Entries) {
-		p.Entries, p.HasMore = p.Entries[:count], true
-	}
-}
-
-// TruncateAfter removes the entries that follow last.
-func (p *AuditPage) TruncateAfter(last model.AuditPosition) {
-	if index := slices.IndexFunc(p.Entries, func(entry AuditEntry) bool { return entry.Position.Compare(last) > 0 }); index >= 0 {
-		p.Truncate(index)
-	}
-}
-
-// GetLastPosition returns the position of the last entry, or the zero value.
-func (p *AuditPage) GetLastPosition() model.AuditPosition {
-	if len(p.Entries) == 0 {
-		return model.AuditPosition{}
-	}
-	return p.Entries[len(p.Entries)-1].Position
+// KeepFirst sorts the entries, and removes those from index count on.
+func (p *AuditPage) KeepFirst(count int) {
+	slices.SortFunc(p.Entries, func(a, b AuditEntry) int { return a.Position.Compare(b.Position) })
+	p.Entries = p.Entries[:min(count, len(p.Entries))]
 }

@@ -589,14 +589,17 @@ func (z *AppendAuditCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AuditEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "p"
-	o = append(o, 0x82, 0xa1, 0x70)
+	o = append(o, 0x83, 0xa1, 0x70)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
 		return
 	}
+	// string "b"
+	o = append(o, 0xa1, 0x62)
+	o = msgp.AppendInt(o, z.TextBytes)
 	// string "r"
 	o = append(o, 0xa1, 0x72)
 	if z.Record == nil {
@@ -635,6 +638,12 @@ func (z *AuditEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Position")
 				return
 			}
+		case "b":
+			z.TextBytes, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TextBytes")
+				return
+			}
 		case "r":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -666,7 +675,7 @@ func (z *AuditEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AuditEntry) Msgsize() (s int) {
-	s = 1 + 2 + z.Position.Msgsize() + 2
+	s = 1 + 2 + z.Position.Msgsize() + 2 + msgp.IntSize + 2
 	if z.Record == nil {
 		s += msgp.NilSize
 	} else {
@@ -678,37 +687,20 @@ func (z *AuditEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AuditPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 3
 	// string "Entries"
-	o = append(o, 0x84, 0xa7, 0x45, 0x6e, 0x74, 0x72, 0x69, 0x65, 0x73)
+	o = append(o, 0x83, 0xa7, 0x45, 0x6e, 0x74, 0x72, 0x69, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
-		// map header, size 2
-		// string "p"
-		o = append(o, 0x82, 0xa1, 0x70)
-		o, err = z.Entries[za0001].Position.MarshalMsg(o)
+		o, err = z.Entries[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001, "Position")
+			err = msgp.WrapError(err, "Entries", za0001)
 			return
-		}
-		// string "r"
-		o = append(o, 0xa1, 0x72)
-		if z.Entries[za0001].Record == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Entries[za0001].Record.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0001, "Record")
-				return
-			}
 		}
 	}
 	// string "HasMore"
 	o = append(o, 0xa7, 0x48, 0x61, 0x73, 0x4d, 0x6f, 0x72, 0x65)
 	o = msgp.AppendBool(o, z.HasMore)
-	// string "Seal"
-	o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x6c)
-	o = msgp.AppendUint64(o, z.Seal)
 	// string "HasExpired"
 	o = append(o, 0xaa, 0x48, 0x61, 0x73, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.HasExpired)
@@ -746,62 +738,16 @@ func (z *AuditPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Entries = make([]AuditEntry, zb0002)
 			}
 			for za0001 := range z.Entries {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Entries[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Entries", za0001)
 					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Entries", za0001)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "p":
-						bts, err = z.Entries[za0001].Position.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Entries", za0001, "Position")
-							return
-						}
-					case "r":
-						if msgp.IsNil(bts) {
-							bts, err = msgp.ReadNilBytes(bts)
-							if err != nil {
-								return
-							}
-							z.Entries[za0001].Record = nil
-						} else {
-							if z.Entries[za0001].Record == nil {
-								z.Entries[za0001].Record = new(model.AuditRecord)
-							}
-							bts, err = z.Entries[za0001].Record.UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Entries", za0001, "Record")
-								return
-							}
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Entries", za0001)
-							return
-						}
-					}
 				}
 			}
 		case "HasMore":
 			z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HasMore")
-				return
-			}
-		case "Seal":
-			z.Seal, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seal")
 				return
 			}
 		case "HasExpired":
@@ -826,14 +772,9 @@ func (z *AuditPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *AuditPage) Msgsize() (s int) {
 	s = 1 + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
-		s += 1 + 2 + z.Entries[za0001].Position.Msgsize() + 2
-		if z.Entries[za0001].Record == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Entries[za0001].Record.Msgsize()
-		}
+		s += z.Entries[za0001].Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 5 + msgp.Uint64Size + 11 + msgp.BoolSize
+	s += 8 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }
 
@@ -4630,13 +4571,16 @@ func (z *PushRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadAuditCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "Shard"
-	o = append(o, 0x87, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
-	o, err = z.Shard.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
+	// map header, size 6
+	// string "Shards"
+	o = append(o, 0x86, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0001 := range z.Shards {
+		o, err = z.Shards[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards", za0001)
+			return
+		}
 	}
 	// string "Namespace"
 	o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
@@ -4658,12 +4602,13 @@ func (z *ReadAuditCall) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Limit"
 	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 	o = msgp.AppendInt(o, z.Limit)
-	// string "ShardLimit"
-	o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt(o, z.ShardLimit)
-	// string "MinSeal"
-	o = append(o, 0xa7, 0x4d, 0x69, 0x6e, 0x53, 0x65, 0x61, 0x6c)
-	o = msgp.AppendUint64(o, z.MinSeal)
+	// string "Until"
+	o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+	o, err = z.Until.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
+		return
+	}
 	return
 }
 
@@ -4685,11 +4630,24 @@ func (z *ReadAuditCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Shard":
-			bts, err = z.Shard.UnmarshalMsg(bts)
+		case "Shards":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Shard")
+				err = msgp.WrapError(err, "Shards")
 				return
+			}
+			if cap(z.Shards) >= int(zb0002) {
+				z.Shards = (z.Shards)[:zb0002]
+			} else {
+				z.Shards = make([]model.ShardID, zb0002)
+			}
+			for za0001 := range z.Shards {
+				bts, err = z.Shards[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001)
+					return
+				}
 			}
 		case "Namespace":
 			z.Namespace, bts, err = msgp.ReadStringBytes(bts)
@@ -4715,16 +4673,10 @@ func (z *ReadAuditCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Limit")
 				return
 			}
-		case "ShardLimit":
-			z.ShardLimit, bts, err = msgp.ReadIntBytes(bts)
+		case "Until":
+			bts, err = z.Until.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ShardLimit")
-				return
-			}
-		case "MinSeal":
-			z.MinSeal, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "MinSeal")
+				err = msgp.WrapError(err, "Until")
 				return
 			}
 		default:
@@ -4741,7 +4693,11 @@ func (z *ReadAuditCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadAuditCall) Msgsize() (s int) {
-	s = 1 + 6 + z.Shard.Msgsize() + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 6 + z.After.Msgsize() + 6 + msgp.IntSize + 11 + msgp.IntSize + 8 + msgp.Uint64Size
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Shards {
+		s += z.Shards[za0001].Msgsize()
+	}
+	s += 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 6 + z.After.Msgsize() + 6 + msgp.IntSize + 6 + z.Until.Msgsize()
 	return
 }
 

@@ -21,6 +21,8 @@ const (
 	MinForRestoreWindows = 768 << 20
 	MinForExtents        = 1 << 30
 	MinForWrites         = 512 << 20
+	// MinForAuditedChanges applies to settings, restores and new tokens, whose audit records no deletion frees.
+	MinForAuditedChanges = 256 << 20
 	MinForCheckpoints    = 32 << 20
 	// bytesPerInode makes the watermarks apply to free inodes as well.
 	bytesPerInode = 64 << 10
