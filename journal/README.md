@@ -11,6 +11,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Checkpoints that append pages](design/appended-pages.md)
 - [Resolving an unanswered write](design/attempts.md)
 - [Audit records are stored by the entry that makes the change](design/audit-log.md)
+- [Leaders seal the audit log in memory, within a reservation](design/audit-seal-reservation.md)
 - [Backup](design/backup.md)
 - [A forced recovery names the lost nodes and bans their disks](design/banned-disks.md)
 - [Disk writes of an evaluation batch](design/batch-writes.md)
@@ -142,6 +143,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A merge or revert refused an admitted object](bugs/admitted-object-refused.md)
 - [An amended copy suppressed its original](bugs/amended-copy.md)
 - [A refresh could not replace `release` by `release/1.0`](bugs/atomic-replacement.md)
+- [Audit records could fill a disk, hide a parameter and hold a token](bugs/audit-record-contents.md)
 - [A graceful stop dropped queued audit records](bugs/audit-records-lost-at-exit.md)
 - [A crash lost audit records](bugs/audit-records-lost-in-crash.md)
 - [An accepted author time broke `git log`](bugs/author-time-zone.md)
