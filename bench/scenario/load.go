@@ -44,20 +44,26 @@ func (r *Run) applyLoad(ctx context.Context, load Load, step stepFunc) error {
 	if err := r.waitForStart(ctx); err != nil {
 		return err
 	}
-	windowStart := time.Now().Add(load.Warmup)
-	end := windowStart.Add(load.Duration)
-	arrivals := &schedule{next: time.Now(), rate: load.Rate, random: rand.New(rand.NewPCG(r.Seed, 0))}
 	var clients sync.WaitGroup
-	for clientIndex := range load.ClientCount {
-		clientStep := func(start time.Time) error { return step(clientIndex, start) }
-		if load.Rate > 0 {
-			clients.Go(func() { r.runOpenLoop(ctx, arrivals, end, clientStep) })
-		} else {
-			clients.Go(func() { runClosedLoop(ctx, end, clientStep) })
+	// Without a warm-up the clients start within the window, whose first CPU reading can take longer than Duration.
+	startClients := sync.OnceFunc(func() {
+		end := time.Now().Add(load.Warmup + load.Duration)
+		arrivals := &schedule{next: time.Now(), rate: load.Rate, random: rand.New(rand.NewPCG(r.Seed, 0))}
+		for clientIndex := range load.ClientCount {
+			clientStep := func(start time.Time) error { return step(clientIndex, start) }
+			if load.Rate > 0 {
+				clients.Go(func() { r.runOpenLoop(ctx, arrivals, end, clientStep) })
+			} else {
+				clients.Go(func() { runClosedLoop(ctx, end, clientStep) })
+			}
 		}
+	})
+	if load.Warmup > 0 {
+		startClients()
+		wait.Sleep(ctx, load.Warmup) // Cancellation also ends the clients, and is reported below.
 	}
-	_ = sleepUntil(ctx, windowStart) // Cancellation also ends the clients, and is reported below.
 	return r.measureWindow(func() error {
+		startClients()
 		clients.Wait()
 		return ctx.Err()
 	})

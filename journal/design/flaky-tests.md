@@ -39,3 +39,20 @@ Every test was read for races and timing assumptions, and then run under stress:
 With the injected stalls, `test/product`, `test/operations` and `test/largepush` passed. One large push of a
 benchmark's test was refused after repeated changes of leader. CI now runs one package at a time and at most
 eight tests in parallel, so that the tests do not stall each other's disk.
+
+## Starved cores
+
+Ten copies of the transport's tests shared one core, and six copies of the chunk cache's fan-out test another, all with `-race`.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `TestCall_concurrentCallsInBothDirectionsGetTheirOwnResponses` failed 7 of 10 runs. | Its first calls also opened the connections, and a call waits only 1.2 s for a handshake. | It connects first. |
+| `TestCache_holderSendsEachByteOnceToAllNodes` failed 2 of 10 runs. | Eleven nodes on a sixth of a core miss the timeouts of pings and handshakes, so both the peer and the holder are unavailable. | None. The guess that the concurrent chunks cause it was wrong: with one chunk at a time, 6 of 25 runs failed. |
+| `TestDoHTTP_endsIfAFirewallBlocksOnlyTheDialsOfOnePair` failed at least 6 of 10 runs. | Its last request gets no relayed connection, probably because two handshakes exceed `relayTimeout` on a tenth of a core. | None. A repetition of the request would weaken the test. |
+
+Two copies of the tests of `bench` then shared two cores, with 16 parallel tests each.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `TestLanding_landsEveryCommitAtItsFirstAttempt` and `TestFleet_reportsThreeWindows` each reported a window of 0.0 s once. | The duration started before the first reading of the CPU meter, which scans `/proc`. The load had ended when the window opened. | The benchmark: without a warm-up, the clients start after that reading. |
+| The open loop of `TestScenarios_runOnGitfleetAndThePeer` reported unsent requests once. | The peer did not serve 50 requests a second, so arrivals waited more than 10 s. | None. The report was right. |
