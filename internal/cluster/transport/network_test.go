@@ -19,6 +19,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -104,8 +105,12 @@ func startProxy(t *testing.T, address string) (string, *sync.RWMutex) {
 }
 
 func TestCall_concurrentCallsInBothDirectionsGetTheirOwnResponses(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	_, client, server := startPair(t)
 	endpoints := []transport.Endpoint{client.Peer(2), server.Peer(1), client.Peer(1), client.Seed(server.Address())}
+	for _, endpoint := range endpoints {
+		waitUntilReachable(t, endpoint) // A call does not wait for a slow handshake.
+	}
 	var group errgroup.Group
 	for caller := range 32 {
 		group.Go(func() error {
@@ -143,6 +148,7 @@ func TestCall_oversizedRequestLeavesConnectionUsable(t *testing.T) {
 }
 
 func TestCall_slowHandlerRunsUntilCallerDeadline(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	_, client, server := startPair(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
@@ -166,6 +172,7 @@ func TestCall_stoppedPeerFailsAndRestartedPeerAnswers(t *testing.T) {
 }
 
 func TestNetwork_silentPeerFailsCallsAndStreams(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	cluster, client, server := startPair(t)
 	address, pause := startProxy(t, server.Address())
