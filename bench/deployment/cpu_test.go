@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestCPUMeter_Update_countsExitedChildren(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	// The shell only waits. Its child spins until the kernel ends it after one second of CPU time.
 	leader := exec.Command("sh", "-c", "read start; (ulimit -t 1; while :; do :; done); echo; read stop")
 	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

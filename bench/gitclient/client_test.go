@@ -21,6 +21,7 @@ import (
 	"gitfleet/bench/workload"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/support/prerequisite"
 )
 
 const mainRef = "refs/heads/main"
@@ -80,6 +81,7 @@ func (t *transcript) recordCommand(command func()) []string {
 }
 
 func TestRemote_sendsTheRequestsOfGit(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	if version, err := stockgit.Run(".", nil, "version"); err != nil || !strings.HasPrefix(version, "git version 2.39.") {
 		t.Skipf("the client reproduces git 2.39; found %q", version)
 	}
@@ -179,6 +181,7 @@ func TestRemote_Push_classifiesOutcomes(t *testing.T) {
 }
 
 func TestRemote_Push_largePackStaleValueAndDeletion(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	remote, large := createRemote(t, peertest.Forward), workload.NewBaseline(3, workload.Shape{FileCount: 800, CommitCount: 1})
 	require.Greater(t, len(large.Pack), 1<<20)
 	require.NoError(t, remote.Push(newPush(object.ID{}, large.GetTip(), large.Pack)))

@@ -16,6 +16,7 @@ import (
 	"gitfleet/bench/verify"
 	"gitfleet/bench/workload"
 	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestSessionSteps_haveTheMixOfTheMainJob(t *testing.T) {
@@ -58,6 +59,7 @@ func TestRun_runOpenLoop_chargesAStallToQueuedRequests(t *testing.T) {
 }
 
 func TestAgent_runStep_separatesWrongAnswersFromUnavailability(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	refuse := func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}

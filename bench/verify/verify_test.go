@@ -12,6 +12,7 @@ import (
 	"gitfleet/bench/workload"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/propertytest"
 )
 
@@ -127,6 +128,7 @@ func checkClone(t *testing.T, checker *CloneChecker, data []byte, kind CloneKind
 }
 
 func TestCloneChecker(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	tip := baseline.GetTip()
 	encodeTip := func(omitted object.Type) []byte { return encodePack(encodeObjects(baseline.TipObjects, omitted, 1)) }
 	complete := encodeTip(0)

@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/layer"
 )
 
 func TestPlanMerge_boundsPacksAndRewrites(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	newExtentPack := func(size int64) *layer.Pack { return &layer.Pack{DataExtent: &model.Extent{Size: size}} }
 	content, repo := make([]byte, model.MaxInlinePackBytes), model.NewRepoID(1)
 	for name, maxSizeBits := range map[string]int{"small": 13, "inline": 16, "rows": 20, "mixed": 27} {

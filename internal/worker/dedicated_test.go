@@ -9,6 +9,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/scheduler"
 )
 
@@ -34,6 +35,7 @@ func TestDedicatedWorkers_keepAWorkerForShortCalls(t *testing.T) {
 }
 
 func TestDedicatedWorkers_keepAWorkerForTheDownloadsOfAnotherNamespace(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	acquireLease := startTwoDedicatedWorkers(t)
 	require.NoError(t, acquireLease("downloads/first", true, time.Minute))
 	err := acquireLease("other/small", true, time.Second)

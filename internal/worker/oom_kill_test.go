@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/cgroup"
@@ -44,6 +45,7 @@ func callWithSignal(t *testing.T, hierarchy *cgroup.Hierarchy, workerSignal sysc
 }
 
 func TestCall_thatExceedsTheMemoryOfEveryWorkerIsNotRetryable(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	hierarchy, err := cgroup.Open()
 	if err != nil {
 		t.Skip("no writable memory cgroup:", err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -19,6 +20,7 @@ func stopAllWorkers(pool *Pool) {
 }
 
 func TestCall_repeatsCallsOfHungWorkers(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 2, 0)}, nil)
 	state := newForkState()
 	request := &actorapi.ListRefsRequest{Repo: state}
@@ -34,6 +36,7 @@ func TestCall_repeatsCallsOfHungWorkers(t *testing.T) {
 }
 
 func TestCall_slowCallIsNoHang(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, func(context.Context, *Pool) { time.Sleep(maxBlockedTime + 2*pingInterval) })
 	worker := pool.shared.workers[0].current.Load()
 	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
@@ -41,6 +44,7 @@ func TestCall_slowCallIsNoHang(t *testing.T) {
 }
 
 func TestPool_GetStall_lastsWhileReplacementsHang(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, nil)
 	require.Eventually(t, func() bool {
 		stopAllWorkers(pool)

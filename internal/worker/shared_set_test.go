@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/propertytest"
 )
 
@@ -35,6 +36,7 @@ func TestResizePolicy_recordCheck(t *testing.T) {
 }
 
 func TestSharedSet_growsWhileActorsAreEvicted(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	counts := ComputeCounts(testMemoryBytes, 2, 0, 0)
 	counts.Shared = counts.minShared + 2
 	pool := startPool(t, Config{Counts: counts, ActorsPerWorker: 2}, nil)

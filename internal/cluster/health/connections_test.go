@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // firewall selects the dials that fail. Established connections keep working.
@@ -77,6 +78,7 @@ func TestConnectionProbe_FindFault_blamesOnlyLoneNode(t *testing.T) {
 }
 
 func TestConnectionProbe_runsAfterFailedDialOfPeer(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	probes, isBlocked := startProbes(t)
 	// Node 3 has dialed and accepted a connection, so its start requires no round.
@@ -92,6 +94,7 @@ func TestConnectionProbe_runsAfterFailedDialOfPeer(t *testing.T) {
 }
 
 func TestConnectionProbe_GetStall_endsWithAHandshakeInEachDirection(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	probes, isBlocked := startProbes(t)
 	dialer, blocked := probes[0], probes[2]
@@ -110,6 +113,7 @@ func TestConnectionProbe_GetStall_endsWithAHandshakeInEachDirection(t *testing.T
 }
 
 func TestConnectionProbe_HasPassed_waitsUntilPeersCanDialTheNode(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	probes, isBlocked := startProbesBehind(t, new(firewall(func(_, to model.NodeID) bool { return to == 1 })))
 	for _, probe := range probes[1:] {

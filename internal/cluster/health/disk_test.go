@@ -8,9 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestDiskProbe_lastingErrorIsAStall(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	path := filepath.Join(t.TempDir(), probeFileName)
 	require.NoError(t, os.Mkdir(path, 0o700))
 	probe := StartDiskProbe(t.Context(), filepath.Dir(path))

@@ -11,9 +11,11 @@ import (
 
 	"gitfleet/internal/storage/durable/durabletest"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestFileProbe_measuresTheWaitForEachBlock(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	path := filepath.Join(t.TempDir(), "fifo")
 	require.NoError(t, syscall.Mkfifo(path, 0o600))
 	writer, err := os.OpenFile(path, os.O_RDWR, 0)

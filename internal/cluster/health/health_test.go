@@ -15,6 +15,7 @@ import (
 
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -105,6 +106,7 @@ func TestDiskProbe_writesItsFile(t *testing.T) {
 }
 
 func TestHedgedRead_Run(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	errFinal := status.Errorf(status.Invalid, "final")
 	// An outcome is an error, or nil for the source's id. The first source takes three hedge delays.
 	for name, testCase := range map[string]struct {

@@ -9,10 +9,12 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable/durabletest"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
 func TestGroup_Propose_acknowledgesNothingWhileSyncsFail(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	c := startCluster(t, 1, 1, testCheckpointBytes)
 	c.proposeEntry([]byte("first"))
 	leader, term := c.waitForLeader(testShard)
@@ -67,6 +69,7 @@ func TestGroup_Checkpoint_reportsTheFailureOfTheStateMachine(t *testing.T) {
 }
 
 func TestHost_ConfirmLeaderships_needsEveryGroup(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	c := startCluster(t, 2, 1, testCheckpointBytes)
 	require.NoError(t, c.hosts[1].Bootstrap(2, []model.NodeID{1}))

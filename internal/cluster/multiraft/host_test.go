@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -63,6 +64,7 @@ func TestGroup_servesOnlyOnLeader(t *testing.T) {
 }
 
 func TestHost_failsOverAndReportsLiveness(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	c := startTestCluster(t, 3)
 	c.requireCompleteState(1)
 	hasLiveness := func(expected bool) func() bool {
@@ -77,6 +79,7 @@ func TestHost_failsOverAndReportsLiveness(t *testing.T) {
 }
 
 func TestHost_restartsAllNodes(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for name, nodeCount := range map[string]model.NodeID{"one voter": 1, "two voters": 2, "three voters": 3} {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t, nodeCount)
@@ -94,6 +97,7 @@ func TestHost_restartsAllNodes(t *testing.T) {
 }
 
 func TestHost_recoversLostData(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	loseLog := func(c *testCluster) { delete(c.directories, 3) }
 	loseState := func(c *testCluster) { c.checkpoints.Delete(replicaKey{3, testShard}) }
 	for name, loseData := range map[string]func(*testCluster){
@@ -114,6 +118,7 @@ func TestHost_recoversLostData(t *testing.T) {
 }
 
 func TestGroup_ReadEntry_rebuildsReplicaAfterCorruption(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	c := startTestCluster(t, 3)
 	c.requireCompleteState(1)
 	index := c.proposeEntry([]byte("intact"))
@@ -135,6 +140,7 @@ func TestGroup_ReadEntry_rebuildsReplicaAfterCorruption(t *testing.T) {
 }
 
 func TestGroup_replacesDeadVoterAndReusesItsID(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	c := startTestCluster(t, 3)
 	replaceVoter := func(removed, added model.NodeID) {
 		leader, _ := c.waitForLeader(testShard)
@@ -164,6 +170,7 @@ func TestHost_LeadershipTransfer_movesLeadership(t *testing.T) {
 }
 
 func TestHost_ForceRecover_proceedsWithoutMissingVoters(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	c := startTestCluster(t, 3)
 	c.stopNode(3)
 	c.stopNode(2)

@@ -12,6 +12,7 @@ import (
 
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // A lost response can make the gateway of a command take a running node for an unreachable or empty one.
@@ -39,6 +40,7 @@ func TestService_checksCommandsAgainstItsOwnState(t *testing.T) {
 
 // The first command reopened the system shard, and ended before it had replaced the cached maps.
 func TestService_RecoverShards_completesAnInterruptedRecoveryOfTheSystemShard(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	services := startSystemShard(t)
 	s := services[0]
@@ -55,6 +57,7 @@ func TestService_RecoverShards_completesAnInterruptedRecoveryOfTheSystemShard(t 
 
 // A replacement joins as soon as the system shard has a leader, which is before the command ends.
 func TestService_RepeatSurvey_asksTheNodesThatHaveJoinedSince(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	services := startSystemShard(t)
 	s, emptied := services[0], services[1]

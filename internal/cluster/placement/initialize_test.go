@@ -13,6 +13,7 @@ import (
 
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // emptyStateMachine serves a data shard without entries.
@@ -65,6 +66,7 @@ func stopAnnouncements(t *testing.T, s *Service) {
 }
 
 func TestClient_Initialize_continuesWithoutAbsentNode(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	services, client := startEmptyNodes(t, 5, true)
 	services[3].Network.Close()
@@ -79,6 +81,7 @@ func TestClient_Initialize_continuesWithoutAbsentNode(t *testing.T) {
 }
 
 func TestClient_Initialize_changesNothingIfTooManyNodesOrAllSeedsAreAbsent(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for expectedError, absentCount := range map[string]int{"did not answer, and at most 1 may be absent": 2, "no other node has reached a seed": 1} {
 		t.Run(fmt.Sprint(absentCount), func(t *testing.T) {
@@ -159,6 +162,7 @@ func TestClient_Initialize_isSupersededByACallWithAnotherArbiter(t *testing.T) {
 }
 
 func TestService_DescribeNode_isConsistentDuringActivation(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const nodeCount, readerCount = 10, 32
 	for index := range nodeCount {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -32,6 +33,7 @@ func startWithoutSystemShard(t *testing.T, nodeCount int) (remaining []*Service)
 
 // The two nodes without a replica of the system shard cannot learn of a retirement from each other.
 func TestService_ConfirmKeys_failsInAMinorityWithoutTheSystemShard(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	minority := startWithoutSystemShard(t, 5)
 	require.Error(t, confirmKeysAfterExchange(t, minority[0], minority[1]))
@@ -54,6 +56,7 @@ func TestService_ConfirmKeys_succeedsInAMajorityWithoutTheSystemShard(t *testing
 
 // The leader has lost its quorum, and has not noticed that yet. Its map may lack a retirement, a node or a request.
 func TestService_answersNothingFromTheMapOfAnUnconfirmedTerm(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	unknownNode := &nodeRequest{Name: "unknown"}
 	for name, callHandler := range map[string]func(context.Context, *Service) error{

@@ -8,6 +8,7 @@ import (
 
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // The peer has kept running behind a partition, and heartbeats have extended its lease.
@@ -21,6 +22,7 @@ func TestService_ConfirmKeys_failsInAMinorityThatKeptItsLease(t *testing.T) {
 
 // The remaining three of six nodes can be the majority of a data shard.
 func TestService_ConfirmKeys_succeedsInHalfOfTheNodesWithoutTheSystemShard(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	half := startWithoutSystemShard(t, 2*plan.ReplicationFactor)
 	err := confirmKeysAfterExchange(t, half[0], half[1])

@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -113,6 +114,7 @@ func (s *noDataShards) GetFreeBytes() int64 { return testDiskBytes - s.usedBytes
 
 // A leader that was cut off does not know that its successor has made the caller a voter.
 func TestService_ConfirmRemoval_needsAQuorum(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	services := startSystemShard(t)
 	request := &replicaRequest{Shard: model.SystemShard, Caller: model.NewNodeID("former")}
 	var leader *Service

@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestRun_keepsPromisesWithOneWrongClock(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	totals := Counters{}
 	for offset := range max(*historyCount/5, 30) {
@@ -23,6 +26,7 @@ func TestRun_keepsPromisesWithOneWrongClock(t *testing.T) {
 }
 
 func TestRun_detectsDeadlinesFromOneClock(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	undetected := map[string]bool{"Retries": true, "Revocation": true, "Ref feed": true, "Retention": true}
 	for seed := uint64(0); seed < 2000 && len(undetected) > 0; seed++ {

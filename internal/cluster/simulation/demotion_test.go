@@ -10,11 +10,13 @@ import (
 	"gitfleet/internal/cluster/multiraft/core"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func (s *scenario) isVoter(n *node) bool { return slices.Contains(s.getStatus(s.leader).Voters, n.id) }
 
 func TestDemotion_followsEachKindOfLoss(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for name, injectFault := range map[string]func(*scenario){
 		"killed":    func(s *scenario) { s.first.process = nil },
 		"cut off":   func(s *scenario) { s.dropLinks(s.leader, s.first) },
@@ -43,6 +45,7 @@ func TestDemotion_followsEachKindOfLoss(t *testing.T) {
 }
 
 func TestDemotion_sparesVotersWhenAllAreAffected(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for name, setFault := range map[string]func(n *node, deadline time.Duration){
 		"stalled disks": func(n *node, deadline time.Duration) { n.diskFailsUntil = deadline },
 		"unhealthy nodes": func(n *node, deadline time.Duration) {
@@ -85,6 +88,7 @@ func TestDemotion_isStoredByBothRemainingVoters(t *testing.T) {
 }
 
 func TestFlappingLink_refusesWritesOnlyDuringChangesOfVoters(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const cycleCount = 10
 	for _, outage := range []time.Duration{time.Second, 3 * time.Second} {
 		s := startScenario(t, 1)

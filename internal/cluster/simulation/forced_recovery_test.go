@@ -5,9 +5,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestRun_keepsPromisesAcrossAForcedRecovery(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	recoveryCount := 0
 	for offset := range *historyCount / 6 {

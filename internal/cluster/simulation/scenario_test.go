@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/cluster/multiraft/core"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/prerequisite"
 )
 
 const (
@@ -95,6 +96,7 @@ func (s *scenario) addSpareVoter() {
 }
 
 func TestFailover_takesAtMostTwoVirtualSeconds(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for name, injectFault := range map[string]func(*scenario){
 		"killed":  func(s *scenario) { s.leader.process = nil },
 		"paused":  func(s *scenario) { s.leader.process.pausedUntil = unlimited },

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 var (
@@ -19,6 +21,7 @@ var (
 )
 
 func TestRun_keepsPromises(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	var mutex sync.Mutex
 	totals := Counters{}
 	var histories errgroup.Group
@@ -55,6 +58,7 @@ func TestRun_keepsPromises(t *testing.T) {
 }
 
 func TestRun_isDeterministic(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for seed := range uint64(20) {
 		var traces [2]strings.Builder
 		first, err := Run(Options{Seed: seed, Trace: &traces[0]})
@@ -67,6 +71,7 @@ func TestRun_isDeterministic(t *testing.T) {
 }
 
 func TestRun_detectsPlantedBugs(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const maxHistoryCount = 2000
 	for bug, promise := range map[Bug]string{
 		AcknowledgeBeforeSync: "P1", DropExpectedSeq: "P2", ReadWithoutReadIndex: "P3", ReleasePinEarly: "P5", TrustStaleDisk: "P1",

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/socket/sockettest"
 	"gitfleet/internal/support/status"
 )
@@ -39,6 +40,7 @@ func startFirewall(t *testing.T, address string) (firewallAddress string, dropPa
 }
 
 func TestDoHTTP_endsIfAFirewallBlocksOnlyTheDialsOfOnePair(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	nodes := startTriangle(t)
 	address, dropPackets := startFirewall(t, nodes.target.Address())

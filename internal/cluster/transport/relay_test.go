@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -77,6 +78,7 @@ func startResettingListener(t *testing.T) string {
 }
 
 func TestNetwork_relaysAroundSilentLink(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	nodes := startTriangle(t)
 	address, pause := startProxy(t, nodes.target.Address())
@@ -98,6 +100,7 @@ func TestNetwork_relaysAroundSilentLink(t *testing.T) {
 }
 
 func TestNetwork_returnsToDirectLinkWithoutFailingCalls(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	nodes := startTriangle(t)
 	nodes.directAddress.Store(new(startResettingListener(t)))
@@ -130,6 +133,7 @@ func TestNetwork_returnsToDirectLinkWithoutFailingCalls(t *testing.T) {
 }
 
 func TestNetwork_dialsRelaysRarelyForDeadNode(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	nodes := startTriangle(t)
 	nodes.target.Close()
@@ -219,6 +223,7 @@ func (n *triangle) startStreamBehindFirewall(t *testing.T) <-chan error {
 }
 
 func TestDoHTTP_failsIfAFirewallHidesTheAbortByAFaultyNode(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	nodes := startTriangle(t)
 	result := nodes.startStreamBehindFirewall(t)
@@ -228,6 +233,7 @@ func TestDoHTTP_failsIfAFirewallHidesTheAbortByAFaultyNode(t *testing.T) {
 }
 
 func TestDoHTTP_endsIfAProxyStopsForwardingOnlyTheDialsOfOnePair(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	nodes := startTriangle(t)
 	result := nodes.startStreamBehindFirewall(t)
@@ -263,6 +269,7 @@ func (n *triangle) startStalledResponse(t *testing.T) (body io.ReadCloser, hasHa
 }
 
 func TestDoHTTP_endsTheHandlerOfAStalledResponse(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	body, hasHandlerReturned := startTriangle(t).startStalledResponse(t)
 	_, err := io.Copy(io.Discard, body)
@@ -272,6 +279,7 @@ func TestDoHTTP_endsTheHandlerOfAStalledResponse(t *testing.T) {
 }
 
 func TestDoHTTP_endsTheHandlerOfAResponseThatIsClosedBeforeItsStallIsDetected(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	body, hasHandlerReturned := startTriangle(t).startStalledResponse(t)
 	require.NoError(t, body.Close())
@@ -281,6 +289,7 @@ func TestDoHTTP_endsTheHandlerOfAResponseThatIsClosedBeforeItsStallIsDetected(t 
 }
 
 func TestDoHTTP_keepsTheStreamsOfSlowHandlersAndReaders(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	_, client, server := startPair(t)
 	delay, cancel := context.WithTimeout(t.Context(), 12*time.Second)
@@ -313,6 +322,7 @@ func TestDoHTTP_keepsTheStreamsOfSlowHandlersAndReaders(t *testing.T) {
 }
 
 func TestNetwork_dialsNoRelayForSlowHandshake(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	nodes := startTriangle(t)
 	address, pause := startProxy(t, nodes.target.Address())
@@ -326,6 +336,7 @@ func TestNetwork_dialsNoRelayForSlowHandshake(t *testing.T) {
 }
 
 func TestNetwork_redialsDeadNodeRarely(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	nodes := startTriangle(t)
 	nodes.target.Close()
@@ -339,6 +350,7 @@ func TestNetwork_redialsDeadNodeRarely(t *testing.T) {
 }
 
 func TestMethod_WithTimeout_endsUnansweredCall(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	_, client, server := startPair(t)
 	waitUntilReachable(t, client.Peer(2))

@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // simulatedNode runs operations through a Controller in virtual time. It has one processor, which
@@ -140,6 +141,7 @@ func TestController_overloadByOneNamespaceRefusesNoOther(t *testing.T) {
 
 // The runtime wakes simultaneous goroutines in random order, so the throughput of one simulation is a random sample.
 func TestController_busyRepositoriesCauseNoRefusalInTheirNamespace(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	requestCounts := make([]int64, 15)
 	for index := range requestCounts {
 		requestCounts[index] = simulateBusyRepositories(t)

@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestCancelOnDisconnect_cancelsRequestOfClosedConnection(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	started, wasCanceled := make(chan struct{}), make(chan bool)
 	handler := func(writer http.ResponseWriter, request *http.Request) {
 		defer CancelOnDisconnect(writer)()
@@ -30,6 +33,7 @@ func TestCancelOnDisconnect_cancelsRequestOfClosedConnection(t *testing.T) {
 }
 
 func TestCancelOnDisconnect_answersHalfClosedConnection(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	resume := make(chan struct{})
 	handler := func(writer http.ResponseWriter, request *http.Request) {
 		stop := CancelOnDisconnect(writer)

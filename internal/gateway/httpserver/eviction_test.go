@@ -13,6 +13,7 @@ import (
 
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -160,11 +161,13 @@ func (s testServer) sendRequestWithTLS(client testClient) string {
 }
 
 func TestServer_evictionRefusesAConnectionBeforeItsTLSHandshake(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	server, client := evictBeforeHandshake(t, time.Hour)
 	require.Equal(t, evictionResponseText, server.sendRequestWithTLS(client))
 }
 
 func TestServer_evictionRefusesATLSHandshakeAfterTheGrace(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	server, client := evictBeforeHandshake(t, 0)
 	require.Eventually(t, func() bool { return server.countConnections() == 1 }, time.Minute, time.Millisecond)
 	response := server.sendRequestWithTLS(client)
@@ -174,6 +177,7 @@ func TestServer_evictionRefusesATLSHandshakeAfterTheGrace(t *testing.T) {
 }
 
 func TestServer_graceIncludesTheDeferredAccept(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	runOnPlainAndTLS(t, Config{EvictionGrace: deferredAcceptSeconds * time.Second}, func(t *testing.T, server testServer) {
 		server.clientTLS = nil
 		server.connectClient("")

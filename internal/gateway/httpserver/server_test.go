@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestServer_answersPipelinedRequests(t *testing.T) {
@@ -32,6 +34,7 @@ func TestServer_answersPipelinedRequests(t *testing.T) {
 // Bodies end at and around the end of the input buffer, and arrive in several writes. A buffer that
 // kept the state of its last connection would give another client's body.
 func TestServer_answersFragmentedRequestsOfManyClients(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	runOnPlainAndTLS(t, Config{}, func(t *testing.T, server testServer) {
 		var group sync.WaitGroup
 		for seed := range uint64(8) {
@@ -128,6 +131,7 @@ func TestServer_closesConnection(t *testing.T) {
 }
 
 func TestServer_timesOutSilentClient(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	runOnPlainAndTLS(t, Config{StallTimeout: shortStallTimeout}, func(t *testing.T, server testServer) {
 		for _, request := range []string{"", "GET / HT", formatRequest("/", ""), strings.TrimSuffix(formatRequest("/", "12"), "2")} {
 			_, err := io.ReadAll(server.connectClient(request).reader)
@@ -137,6 +141,7 @@ func TestServer_timesOutSilentClient(t *testing.T) {
 }
 
 func TestServer_keepsIdleConnectionBeyondStallTimeout(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	runOnPlainAndTLS(t, Config{StallTimeout: time.Second, IdleTimeout: time.Hour}, func(t *testing.T, server testServer) {
 		t.Parallel()
 		idle := server.connectClient(formatRequest("/", "1"))
@@ -203,6 +208,7 @@ func TestServer_timesOutClientThatDoesNotRead(t *testing.T) {
 }
 
 func TestServer_sendsResponseLargerThanSocketBuffers(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	runOnPlainAndTLS(t, Config{Handler: newLargeResponder(nil)}, func(t *testing.T, server testServer) {
 		client := server.connectClient("")
 		for range 2 {
@@ -213,6 +219,7 @@ func TestServer_sendsResponseLargerThanSocketBuffers(t *testing.T) {
 }
 
 func TestServer_Shutdown_closesIdleConnection(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	runOnPlainAndTLS(t, Config{}, func(t *testing.T, server testServer) {
 		client := server.connectClient(formatRequest("/", ""))
 		require.Equal(t, "200  <nil>", client.readResponse())

@@ -10,10 +10,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 // The client frees less than half of maxUnsentBytes within StallTimeout, so the socket does not become writable.
 func TestServer_keepsClientThatReadsSlowly(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	const stallTimeout, readInterval, readBytes = 2 * time.Second, 100 * time.Millisecond, 2 << 10
 	writeErrors := make(chan error, 1)

@@ -14,6 +14,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/socket"
 )
 
@@ -73,6 +74,7 @@ func TestStream_Send_hotPacksEqualStreamedPacks(t *testing.T) {
 }
 
 func TestStream_Send_continuesAfterDamageInHotPack(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for name, damage := range map[string]func(*os.File) error{
 		"overwritten": func(file *os.File) error {
 			_, err := file.WriteAt([]byte("damage"), 2*bufferBytes+100)

@@ -9,6 +9,7 @@ import (
 
 	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/prerequisite"
 )
 
 const resumedPackBytes = 4 * chunkfile.ReadaheadChunks * chunkfile.ChunkBytes
@@ -22,6 +23,7 @@ func (f *fixture) openDamagedStream(t *testing.T, content []byte) *Stream {
 }
 
 func TestStream_Send_resumesOnlyWithEqualBytes(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	f, content := newFixture(t), filetest.GenerateContent(resumedPackBytes)
 	var expected bytes.Buffer
 	_, err := f.sendPlan(f.writePlan(t, content, true), &expected, true)
@@ -58,6 +60,7 @@ func TestStream_Send_doesNotReplanAfterWriteError(t *testing.T) {
 }
 
 func TestStream_Send_skipsTheFirstVersionIfItsPlansMakeNoProgress(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	f, content := newFixture(t), filetest.GenerateContent(resumedPackBytes)
 	var expected, actual bytes.Buffer
 	_, err := f.sendPlan(f.writePlan(t, content, true), &expected, true)

@@ -20,6 +20,7 @@ import (
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/propertytest"
 	"gitfleet/internal/support/status"
 )
@@ -118,6 +119,7 @@ func drawSegment(t *rapid.T) model.Segment {
 }
 
 func TestStream_Send_matchesReferenceEncoding(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	f := newFixture(t)
 	contents := [][]byte{filetest.GenerateContent(2<<20 + 1), filetest.GenerateContent(2 << 20)}
 	extents := append(f.writePlan(t, contents[0], true).Extents, f.writePlan(t, contents[1], true).Extents...)

@@ -13,6 +13,8 @@ import (
 
 	klauspost "github.com/klauspost/compress/zlib"
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 func decodeStream(decoder *Decoder, input *Input, content []byte) ([]byte, error) {
@@ -52,6 +54,7 @@ func generateContent(random *rand.Rand, size int) []byte {
 }
 
 func TestDecoder_decodesConsecutiveStreams(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	var streams []byte
 	var contents [][]byte

@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 )
 
 const (
@@ -39,6 +40,7 @@ func admitPack(t *testing.T, store *odb.Store, data []byte, check string) (*odb.
 }
 
 func TestIndexPack_checksControlFilesOfAnyOrigin(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	var stored gittest.PackBuilder
 	header := stored.AddObject(object.TypeBlob, []byte(submoduleHeader))
 	renamed := stored.AddObject(object.TypeBlob, []byte("#\n"+unsafeGitmodules))

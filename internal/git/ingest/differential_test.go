@@ -20,6 +20,7 @@ import (
 	"gitfleet/internal/git/ingest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // acceptedChecks are the errors of git fsck that docs/validation.md lists as accepted.
@@ -197,6 +198,7 @@ func checkWithGit(t *testing.T, repository *gittest.Repository, data []byte) (ou
 }
 
 func TestIndexPack_matchesFsckOnMutatedObjects(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const seedCount = 1000
 	for _, format := range []object.Format{object.SHA1, object.SHA256} {
 		t.Run(format.String(), func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/quota"
 )
 
@@ -32,6 +33,7 @@ func pushLargePack(t testing.TB, store *odb.Store, data []byte) *odb.Store {
 }
 
 func TestIndexPack_matchesGit(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	paths := map[string]func(testing.TB, *odb.Store, []byte) *odb.Store{"small": gittest.PushPack, "large": pushLargePack}
 	for _, format := range []object.Format{object.SHA1, object.SHA256} {
 		repository := gittest.NewRepository(t, format)

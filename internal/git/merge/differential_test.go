@@ -21,6 +21,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/support/prerequisite"
 )
 
 var (
@@ -108,6 +109,7 @@ func logOutcomes(t *testing.T, outcomes map[string]int) {
 }
 
 func TestMergeCommits_matchesGitOnRandomHistories(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	const batchSize = 5000
 	outcomes := map[string]int{}
@@ -125,6 +127,7 @@ func TestMergeCommits_matchesGitOnRandomHistories(t *testing.T) {
 }
 
 func TestMergeCommits_matchesGitWithTwoMergeBases(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	count := min(*historyCount/5, 5000)
 	repository := gittest.NewRepository(t, object.SHA1)

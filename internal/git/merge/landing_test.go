@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // landingSimulation has agents and branches that share one store. It records each merge for a comparison with git.
@@ -119,6 +120,7 @@ func (s *landingSimulation) requireTreesOfGit() {
 
 // Agents land on two branches and merge each other, outdated tips or nothing. No two changes conflict.
 func TestLandByMerge_matchesGitInCrissCrossHistories(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	const agentCount, stepCount = 5, 300
 	for seed := range uint64(max(8, *historyCount/200)) {
@@ -197,6 +199,7 @@ func TestLandByMerge_doesNotRepeatTheMergesOfEarlierBases(t *testing.T) {
 
 // Random commits name random origins. Whatever was searched before, a History must agree with a walk of all ancestors.
 func TestSplitAtLanded_matchesACompleteWalk(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	const commitCount = 120
 	for seed := range uint64(100) {

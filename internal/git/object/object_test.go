@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 var (
@@ -138,6 +140,7 @@ func encodeEntries(entries []TreeEntry) (encoded []string, isValid bool) {
 }
 
 func TestValidateTree_matchesSetDifference(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	property := rapid.Custom(func(t *rapid.T) bool {
 		entries, isValid := encodeEntries(drawEntries(t))
 		base, isBaseValid := encodeEntries(drawEntries(t))

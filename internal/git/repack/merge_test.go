@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/repack"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -29,6 +30,7 @@ func mergePacks(t *testing.T, store *odb.Store, first, end int) *odb.Store {
 }
 
 func TestMerge_randomRangesOfOverlappingPacksStayValidForGit(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const commitCount = 60
 	for _, format := range []object.Format{object.SHA1, object.SHA256} {
 		random := rand.New(rand.NewPCG(1, uint64(format)))
@@ -118,6 +120,7 @@ func newDeltaFanStoreOfContent(t *testing.T, content []byte, depth, leafCount in
 }
 
 func TestMerge_cutsChainsOnlyWithinItsLimits(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const blobBytes = 20_000
 	store, objects := newDeltaFanStore(t, blobBytes, 6*repack.MaxDepth, 100)
 	inputBytes := int(store.ListPacks()[0].Index.GetPackSize())
@@ -149,6 +152,7 @@ func TestMerge_cutsAChainIfTheCompressedObjectFitsItsLimits(t *testing.T) {
 }
 
 func TestMerge_knownIssueKeepsALongChainWithoutSpareQuota(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const maxGoGitDepth = 4095
 	store, _ := newDeltaFanStore(t, 100, maxGoGitDepth+1, 0)
 	depth := measureMergedDepth(t, store, 100)

@@ -11,9 +11,11 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestWalker_ContinueSearch_isExactAfterInterruptions(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	source := gittest.NewRepository(t, object.SHA1)
 	source.AddCommits(300, 6, 600)
 	store := gittest.PushPack(t, gittest.NewStore(t, object.SHA1, 1<<20), source.CreatePack("main"))

@@ -9,9 +9,11 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestTreeCollector_boundsPendingTreesOfAWideDirectory(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const subtreeCount = 5 * revwalk.MaxPendingTrees
 	var builder gittest.PackBuilder
 	var oldRoot, newRoot []byte

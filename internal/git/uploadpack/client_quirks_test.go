@@ -12,9 +12,11 @@ import (
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestServe_sendsARevertToAClientThatOmitsItsShallowCommits(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s, client := newServer(t), gittest.NewRepository(t, object.SHA1)
 	s.source.AddCommits(3, 300, 300)

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/visibility"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // commitChanges adds a commit with the given git fast-import file commands to main.
@@ -24,6 +25,7 @@ func commitChanges(repository *gittest.Repository, commands ...string) {
 }
 
 func TestServe_fullCloneStartsWithOneRange(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(60, 10, 300)
@@ -40,6 +42,7 @@ func TestServe_fullCloneStartsWithOneRange(t *testing.T) {
 }
 
 func TestServe_cloneOmitsTreeThatOnlyATagNames(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(3, 10, 300)
@@ -49,6 +52,7 @@ func TestServe_cloneOmitsTreeThatOnlyATagNames(t *testing.T) {
 }
 
 func TestServe_cloneSelectsExactObjects(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(208, 20, 600)
@@ -68,6 +72,7 @@ func TestServe_cloneSelectsExactObjects(t *testing.T) {
 }
 
 func TestServe_shallowClonesShareOneDerivationAfterPushes(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for name, commitCount := range map[string]int{"stored ranges": 1, "spool": 60} {
 		t.Run(name, func(t *testing.T) {
@@ -89,6 +94,7 @@ func TestServe_shallowClonesShareOneDerivationAfterPushes(t *testing.T) {
 }
 
 func TestServe_shallowCloneKeepsObjectThatAnotherPathNames(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(5, 200, 600)
@@ -99,6 +105,7 @@ func TestServe_shallowCloneKeepsObjectThatAnotherPathNames(t *testing.T) {
 }
 
 func TestServe_incrementalFetchReadsNoPack(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(5, 100, 100)
@@ -126,6 +133,7 @@ func TestServe_packIsSelfContainedWithoutThinPack(t *testing.T) {
 }
 
 func TestServe_renamedDirectoryIsNotSentAgain(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(1, 1000, 300)
@@ -194,6 +202,7 @@ func TestServe_hiddenObjectsAreNeitherSentNorDeltaBases(t *testing.T) {
 }
 
 func TestServe_monitorErrorEndsTheRequest(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(100, 20, 600)

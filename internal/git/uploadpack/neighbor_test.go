@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // cloneWithNeighbors returns the pack of a depth-1 clone from a new derivation, and that derivation's result.
@@ -27,6 +28,7 @@ func (s *server) cloneWithNeighbors(neighbors []*uploadpack.DerivedPack, argumen
 }
 
 func TestDerivation_Build_batchStoresFewBytesAndChangesNone(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(1, 4000, 1000)
@@ -67,6 +69,7 @@ func TestDerivation_Build_batchStoresFewBytesAndChangesNone(t *testing.T) {
 }
 
 func TestDerivation_Build_sharesNoSpoolWithObjectsOfLaterPacks(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(1, 4000, 1000)

@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // newBranchedServer returns a server with unrelated branches of three commits. Each commit of a
@@ -37,6 +38,7 @@ func newBranchedServer(t *testing.T, branchCount int, getPath func(branch string
 }
 
 func TestServe_shallowFetchComparesEachBranchWithItself(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for name, getPath := range map[string]func(string) string{"own paths": strings.Clone, "one path": func(string) string { return "file" }} {
 		t.Run(name, func(t *testing.T) {
@@ -60,6 +62,7 @@ func TestServe_shallowFetchComparesEachBranchWithItself(t *testing.T) {
 }
 
 func TestServe_shallowFetchOfRewrittenBranchFindsItsFormerTip(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s, branches := newBranchedServer(t, 8, func(string) string { return "file" })
 	client, arguments := gittest.NewRepository(t, object.SHA1), []string{"thin-pack", "ofs-delta", "deepen 1"}
@@ -73,6 +76,7 @@ func TestServe_shallowFetchOfRewrittenBranchFindsItsFormerTip(t *testing.T) {
 }
 
 func TestServe_recentBlobsOfRestrictedForkNeedNoWalkOfItsHistory(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(1, 3000, 6000)
@@ -101,6 +105,7 @@ func TestServe_recentBlobsOfRestrictedForkNeedNoWalkOfItsHistory(t *testing.T) {
 }
 
 func TestServe_clonesAtOldCommitsShareOneWalkOfTheTrees(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(400, 2, 100)
@@ -116,6 +121,7 @@ func TestServe_clonesAtOldCommitsShareOneWalkOfTheTrees(t *testing.T) {
 }
 
 func TestServe_versionsThatAreWantedByIDAreDeltasOnEachOther(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	for range 9 {
@@ -133,6 +139,7 @@ func TestServe_versionsThatAreWantedByIDAreDeltasOnEachOther(t *testing.T) {
 }
 
 func TestServe_fetchOfShortBranchNeedsNoWalkOfLongOne(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	measureCosts := func(commitCount int) map[string]revwalk.Cost {
 		s := newServer(t)
@@ -158,6 +165,7 @@ func TestServe_fetchOfShortBranchNeedsNoWalkOfLongOne(t *testing.T) {
 }
 
 func TestServe_oldTreeOfRestrictedForkPrefersSharedWalkToLongSearch(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(700, 4, 600)

@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // newImportedServer returns a server with one pack, in which old versions are deltas on newer ones.
@@ -32,6 +33,7 @@ func (s *server) requireSizeNearGit(plan *model.Plan, revisions string) {
 }
 
 func TestServe_newDeltasKeepPacksNearTheSizeOfGits(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newImportedServer(t)
 	for _, test := range []struct{ want, have int }{{0, 1}, {0, 10}, {0, 100}, {60, 70}} {
@@ -51,6 +53,7 @@ func TestServe_newDeltasKeepPacksNearTheSizeOfGits(t *testing.T) {
 }
 
 func TestServe_deepeningSendsNoObjectThatTheClientHas(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newImportedServer(t)
 	tip, boundary := s.resolveHex("main"), s.resolveHex("main~49")
@@ -83,6 +86,7 @@ func TestServe_revertedChangeDoesNotResendTheClientsVersion(t *testing.T) {
 }
 
 func TestServe_filteredFetchIsThinOnlyWithOffsetDeltas(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newImportedServer(t)
 	tip, previous := s.resolveHex("main"), s.resolveHex("main~3")
@@ -98,6 +102,7 @@ func TestServe_filteredFetchIsThinOnlyWithOffsetDeltas(t *testing.T) {
 }
 
 func TestDerivation_Build_neighborSavesReadsAndChangesNoByte(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newImportedServer(t)
 	cloneFromColdCaches := func(revision string) (data []byte, readCount int) {
@@ -121,6 +126,7 @@ func TestDerivation_Build_neighborSavesReadsAndChangesNoByte(t *testing.T) {
 }
 
 func TestServe_clonesOfManyPushesAreMostlyDerived(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(1, 4000, 1000)
@@ -149,6 +155,7 @@ func TestServe_clonesOfManyPushesAreMostlyDerived(t *testing.T) {
 }
 
 func TestServe_unshallowingClientsShareOneDerivation(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s := newImportedServer(t)
 	boundary := s.resolveHex("main~5")

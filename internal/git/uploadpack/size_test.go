@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/support/prerequisite"
 )
 
 const generatedBranchCount = 4
@@ -171,6 +172,7 @@ func (s *server) runShallowFetches(random *rand.Rand, commits []string, check fu
 }
 
 func TestServe_shallowFetchesAreAboutAsSmallAsStockGits(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(9) {
 		s, random := newServer(t), rand.New(rand.NewPCG(seed, 0))

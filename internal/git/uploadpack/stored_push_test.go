@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/propertytest"
 )
 
@@ -76,6 +77,7 @@ func TestServeStoredPushes_equalsServe(t *testing.T) {
 }
 
 func TestServeStoredPushes_needsAnUnbrokenChain(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s, pushes := newPushedServer(t)
 	body := encodeFetch("thin-pack", "ofs-delta", "want "+pushes[2].Commit.String(), "have "+pushes[0].Parent.String())
@@ -119,6 +121,7 @@ func TestServeStoredPushes_convertsRefDeltasWithinOnePush(t *testing.T) {
 
 // The node calls ServeStoredPushes outside a worker's memory limit.
 func TestServeStoredPushes_inflatesNoObject(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	s, pushes := newPushedServer(t)
 	var erased []uploadpack.StoredPush

@@ -18,6 +18,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/repack"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // indexPack has git index data in client. It returns the offset of each entry of data by object id.
@@ -117,6 +118,7 @@ func (s *server) fetchRandomly(random *rand.Rand, tips []string) {
 
 // The structure of each pack is checked by fetchInto.
 func TestServe_packStructureMatchesCapabilities(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func newAttempt(c *Catalog) model.Attempt {
@@ -47,6 +48,7 @@ func TestLargeResults_expireNoOtherAttemptFromVersion4(t *testing.T) {
 }
 
 func TestResolve_returnsTheExactResultOrAnError(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for seed := range uint64(5) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		c, id := newCatalogWithRepository(t)

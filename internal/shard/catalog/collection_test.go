@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // maxCommandReadCount allows each step of a collection three seeks and the rows that they return.
@@ -151,6 +152,7 @@ func (f *parentFixture) listExpectedExtents() (expected []model.Extent) {
 
 // Until the upgrade the result must be exact after each command, as on a replica of release 0b2bdf3.
 func TestCollection_dropsExactlyTheUnreadableExtents(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for seed := range uint64(24) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newParentFixture(t, model.ClusterVersion1)
 		var forks []model.RepoID
@@ -221,6 +223,7 @@ func expireForks(t *testing.T, forkCount int, getExpiry func(index, count int) i
 }
 
 func TestCatalog_rowsReadPerForkAreIndependentOfTheNumberOfForks(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const usualForkCount = 12_000
 	for name, scenario := range map[string]struct {
 		getExpiry     func(index, count int) int64
@@ -242,6 +245,7 @@ func TestCatalog_rowsReadPerForkAreIndependentOfTheNumberOfForks(t *testing.T) {
 }
 
 func TestCatalog_rowsReadByOneCallAreBoundedBesideManyExtentsAndPins(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const count = 50_000
 	f := newParentFixture(t, model.ClusterVersion1)
 	var forks []model.RepoID

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func generateCommand(random *rand.Rand, c *Catalog) Command {
@@ -77,6 +78,7 @@ func requireLabelIndexMatchesRecords(t *testing.T, c *Catalog) {
 // A catalog that checkpoints, abandons checkpoints and restarts behaves like one that never
 // does, and neither keeps a row once everything is deleted.
 func TestCatalog_checkpointsAreInvisible(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		expected, actual := New(MemoryStore{}, 0, nullObserver{}), New(MemoryStore{}, 0, nullObserver{})

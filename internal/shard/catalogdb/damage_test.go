@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestCheckContinuity_findsLostMiddleCheckpoint(t *testing.T) {
@@ -25,6 +27,7 @@ func TestCheckContinuity_findsLostMiddleCheckpoint(t *testing.T) {
 // Pebble takes a damaged end of its manifest or log for a torn write. It then opens without the
 // tables or batches that were there, and still replays later logs.
 func TestOpen_neverLoadsCheckpointWithMissingRows(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	original := t.TempDir()
 	for index := uint64(1); index <= 2; index++ { // Each start moves the previous log into a table.
 		db, err := Open(original)

@@ -11,9 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestShard_Write_outlastsFullDisk(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	directory := t.TempDir()
 	var failureCount atomic.Int32
 	db, err := openWithFileSystem(directory, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -88,6 +89,7 @@ func TestPush_batchHasOneWinnerAndRecordsOnlyWhatItApplied(t *testing.T) {
 }
 
 func TestWrite_hasAnUnknownOutcomeIfItsEntryMayCommit(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	n, follower := startTwoReplicas(t)
 	target := n.createTarget("a/b")

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -224,6 +225,7 @@ func classifyOutcome(outcome pushOutcome) string {
 }
 
 func TestPush_batchEqualsSequentialPushes(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	const seedCount = 32
 	c := startRoutedCluster(t)

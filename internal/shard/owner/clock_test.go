@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -38,6 +39,7 @@ func startWithClockErrors(t *testing.T, clockErrors map[model.NodeID]time.Durati
 }
 
 func TestExpiry_endsNoDeadlineEarlyWithOneWrongClock(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for name, clockErrors := range map[string]map[model.NodeID]time.Duration{
 		"owner is behind": {1: -clockError}, "owner is ahead": {1: clockError}, "follower is behind": {2: -clockError}, "follower is ahead": {2: clockError},

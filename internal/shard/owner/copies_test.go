@@ -15,10 +15,12 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
 func TestMembership_changesOnlyIfEveryVoterIsACopy(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for name, report := range map[string]*replica.Status{
 		"a copy":         {AppliedIndex: math.MaxUint64, Complete: true},
@@ -71,6 +73,7 @@ func TestAcceptExtentLoss_marksOnlyExtentsThatNoReplicaHas(t *testing.T) {
 }
 
 func TestCheckRedundant_keepsAFormerReplicaUntilEveryVoterHasItsLostExtents(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1, 2})
 	owner, follower, former := c.startNode(1), c.startNode(2), c.startNode(3)
@@ -95,6 +98,7 @@ func TestCheckRedundant_keepsAFormerReplicaUntilEveryVoterHasItsLostExtents(t *t
 
 // Among two voters, a majority is all of them, so this needs a third.
 func TestGuardMembership_excusesOnlyAFullDiskBesideAMajorityOfCopies(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1, 2})
 	owner, follower := c.startNode(1), c.startNode(2)
@@ -170,6 +174,7 @@ func TestMembership_changesWhileAReplicaCopiesTheNewestExtents(t *testing.T) {
 }
 
 func TestMembership_neitherChangesNorBlocksPushesWhileAnEarlierExtentIsMissing(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	var hasBlockedPublication atomic.Bool
 	owner := startOwnerWithReports(t, func(isPublicationBlocked bool) replica.Status {

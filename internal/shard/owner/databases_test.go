@@ -27,6 +27,7 @@ import (
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/durable/durabletest"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
@@ -62,6 +63,7 @@ func startWithStoredRepository(t *testing.T) (owner, follower *testNode, target 
 }
 
 func TestCheckpoint_syncsDatabasesBeforeItStoresTheCatalog(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	n := startSingleOwner(t)
 	for _, repositoryCount := range []int{1, 40} { // A large checkpoint creates databases without a worker.
 		for index := range repositoryCount {
@@ -96,6 +98,7 @@ func TestRepair_durablyReplacesADamagedDatabase(t *testing.T) {
 }
 
 func TestRepair_keepsTheLogWhileAnUnreachableReplicaMayHaveTheDatabase(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	owner, follower, target, tip := startWithStoredRepository(t)
 	owner.pushCommit(target, tip)
@@ -108,6 +111,7 @@ func TestRepair_keepsTheLogWhileAnUnreachableReplicaMayHaveTheDatabase(t *testin
 }
 
 func TestFetchSnapshot_durablyCopiesEveryDatabaseOrFails(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	owner, follower, outdated, tip := startWithStoredRepository(t)
 	missing := owner.createTarget("a/missing")
 	owner.pushCommit(missing, object.ID{})
@@ -196,6 +200,7 @@ func (n *testNode) appendDroppedEffects(version model.Snapshot) {
 }
 
 func TestDatabaseScan_replacesADatabaseFarAheadInADroppedHistory(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	owner, follower, repairable, _ := startWithStoredRepository(t)
 	lost, unwritten := owner.createTarget("a/lost"), owner.createTarget("a/unwritten")
@@ -241,6 +246,7 @@ func (c *testCluster) startSnapshotProxy(source model.NodeID, beforeDatabase fun
 
 // A forced recovery directly after the installation needs the versions of the snapshot's catalog.
 func TestFetchSnapshot_installsTheVersionsOfItsCatalog(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for name, storedPushCount := range map[string]int{"replaced file": 1, "appended pages": 8} {
 		t.Run(name, func(t *testing.T) {
@@ -285,6 +291,7 @@ func TestFetchSnapshot_installsTheVersionsOfItsCatalog(t *testing.T) {
 }
 
 func TestFetchSnapshot_getsALaterCheckpointIfTheSourceHasPrunedAVersion(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	owner, follower, target, tip := startWithStoredRepository(t)
 	version, prunedIndex := owner.getState(target).GetSnapshot(), owner.getReplica().GetCheckpoint().Index
@@ -309,6 +316,7 @@ func TestFetchSnapshot_getsALaterCheckpointIfTheSourceHasPrunedAVersion(t *testi
 }
 
 func TestFetchSnapshot_installsTheVersionsOfItsCatalogIfTheSourceIsAheadOfItsLog(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	owner, follower, target, tip := startWithStoredRepository(t)
 	owner.pushCommit(target, tip)
@@ -329,6 +337,7 @@ func TestFetchSnapshot_installsTheVersionsOfItsCatalogIfTheSourceIsAheadOfItsLog
 }
 
 func TestFetchSnapshot_failsIfAFormerLeaderIsAheadOfItsLog(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	receiver, source, target, _ := startWithStoredRepository(t)
 	source.appendDroppedEffects(receiver.getState(target).GetSnapshot())
@@ -361,6 +370,7 @@ func (n *testNode) pushRandomFiles(target shardapi.Target, tip object.ID, count,
 }
 
 func TestCheckpoint_storesEveryBatchOfEffects(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	n := startSingleOwner(t)
 	target := n.createTarget("a/b")

@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -40,6 +41,7 @@ func TestReadEvents_returnsTheRemainingEventsOfADeletedRepository(t *testing.T) 
 }
 
 func TestPurge_waitsUntilOpenFeedsHaveTheEventsOrTimeOut(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	n := startSingleOwner(t)
 	l := n.waitForLeader(1)
@@ -67,6 +69,7 @@ func TestStartFeed_returnsTheOldestEventsWithTheirCursor(t *testing.T) {
 }
 
 func TestReadEvents_returnsTheRemainingEventsOfAPurgedRepository(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	// Each function purges the repository of call, and returns the node that then owns its shard.
 	for name, purgeRepository := range map[string]func(owner, follower *testNode, call *shardapi.EventsCall) *testNode{

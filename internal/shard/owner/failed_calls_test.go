@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -273,6 +274,7 @@ func (c *writeChecker) checkFaults(calls []callID, mode faultMode) {
 
 // The invariants also hold if a fault hits a background task or is not reached.
 func TestWrites_reportTheirOutcomeWhicheverCallFails(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for name, prepare := range writeCases {
 		t.Run(name, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -49,6 +50,7 @@ func listSeqsOfPin(t *testing.T, l leader, parent, fork model.RepoID) []uint64 {
 
 // The fork reads only its grandparent, which the pin on its deleted parent keeps.
 func TestReleaseAncestors_keepsThePinOnTheParentUnlessEveryStepSucceeds(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for _, obstacle := range []string{"FreezeLineage", "RecordPins", "RestorePins", "dropped version", "fork of unknown lineage", "running recovery"} {
 		t.Run(obstacle, func(t *testing.T) {
@@ -78,6 +80,7 @@ func TestReleaseAncestors_keepsThePinOnTheParentUnlessEveryStepSucceeds(t *testi
 }
 
 func TestClaimPins_completesOnlyOnceEveryLayerIsPinned(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for _, refusedField := range []string{"none", "RestorePins", "RecordPins"} {
 		t.Run(refusedField, func(t *testing.T) {
@@ -103,6 +106,7 @@ func TestClaimPins_completesOnlyOnceEveryLayerIsPinned(t *testing.T) {
 }
 
 func TestRecovery_failsAStepWhoseProposalIsRefused(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	recovered, intact := startTwoRefusingShards(t, "RestorePins")
 	addRecord(t, intact, newForkRecord(addRecord(t, recovered, model.Repository{})))
@@ -120,6 +124,7 @@ func TestRecovery_failsAStepWhoseProposalIsRefused(t *testing.T) {
 }
 
 func TestCopyRevocations_doesNotRelyOnASourceThatIsRestoringItsOwn(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1}, []model.NodeID{2})
 	l, source := c.startNode(1).waitForLeader(1), c.startNodeWithoutMethods(2)
@@ -151,6 +156,7 @@ func TestAcceptExtentLoss_marksNothingAfterCancellation(t *testing.T) {
 }
 
 func TestCheckRedundant_failsUnlessTheFormerReplicaDeniesHavingALostExtent(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1})
 	n, former := c.startNode(1), c.StartNetwork(t, 2)

@@ -7,9 +7,11 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestTranslateFeedCursor_requiresEveryDeliveryOfEveryShard(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for delivered, isKept := range map[model.FeedCursor]bool{{Position: 1}: true, {Position: 2}: false, {Epoch: 3, Position: 1}: false, {Epoch: 7, Position: 9}: true} {
 		feed, source := startTwoShards(t)

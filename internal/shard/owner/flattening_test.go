@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -59,6 +60,7 @@ func (c *routedCluster) createLineageWithExcessRefs(shard model.ShardID) (newest
 }
 
 func TestOwner_keepsTheLineageAfterAFlatteningAboveTheGrowthLimit(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	const shard = 2 // It has one voter, so its leader never changes.
 	c := startRoutedCluster(t)
@@ -81,11 +83,13 @@ func TestOwner_keepsTheLineageAfterAFlatteningAboveTheGrowthLimit(t *testing.T) 
 
 // The purge of a parent starts a collection of its fork, so in a chain of short-lived repositories each fork can meet one.
 func TestFork_flattensItsParentAfterARunningCollection(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	require.Len(t, forkDuringCollection(t, time.Now().Add(time.Hour)).Ancestors, 2)
 }
 
 func TestFork_doesNotWaitForACollectionAfterItsForkDeadline(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	require.Len(t, forkDuringCollection(t, time.Now()).Ancestors, actorapi.MaxAncestors+2)
 }

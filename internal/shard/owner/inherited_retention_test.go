@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -63,6 +64,7 @@ func TestSetInheritedRetention_listsWhatAFlattenedAncestorDropped(t *testing.T) 
 }
 
 func TestSetInheritedRetention_expiresNoLayerDuringTheRetentionOfARestore(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	c := startRoutedCluster(t)
 	l, startTime := c.waitForLeader(1), time.Now()

@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // transferShard gives the leadership of shard 1 to its other voter.
@@ -20,6 +21,7 @@ func (c *routedCluster) transferShard() {
 
 // The leader changes between the loss of an attempt or its response, and the router's next call.
 func TestWrites_areAppliedOnceAcrossAChangeOfLeader(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for _, name := range []string{"create", "update", "push", "delete", "restore"} {
 		t.Run(name, func(t *testing.T) {
@@ -53,6 +55,7 @@ func TestWrites_areAppliedOnceAcrossAChangeOfLeader(t *testing.T) {
 }
 
 func TestOutbox_deliversEachEventOnceAcrossFailuresAndTerms(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1, 2})
 	var isRepaired, wasRefused atomic.Bool

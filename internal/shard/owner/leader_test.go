@@ -12,12 +12,14 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 )
 
 // The owner believes for another second that it leads. A refusal such as NotFound is an answer too.
 func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	n, follower := startTwoReplicas(t)
 	target, absent := n.createTarget("a/present"), shardapi.Target{Name: "a/absent"}

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/snapshot"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 )
@@ -40,6 +41,7 @@ func TestLostLayers_affectOnlyTheForksThatInheritThem(t *testing.T) {
 }
 
 func TestCommitPush_refusesAnUnmarkedForkOfADroppedVersion(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1}, []model.NodeID{2})
 	ancestorNode, forkNode := c.startNode(1), c.startNode(2)

@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 	"gitfleet/internal/worker/repodb"
@@ -44,6 +45,7 @@ func listPinningForks(t *testing.T, l leader) (forks []model.RepoID) {
 }
 
 func TestReconcilePins_releasesOnlyPinsThatNoForkCanNeed(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	parents, forks := startTwoShards(t)
 	parent := addRecord(t, parents, model.Repository{})
@@ -72,6 +74,7 @@ func TestReconcilePins_releasesOnlyPinsThatNoForkCanNeed(t *testing.T) {
 }
 
 func TestCheckpoint_keepsEveryPinnedVersionOfSeveralPages(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	const pinnedCount = 2100
 	n := newTestCluster(t, []model.NodeID{1}).startNode(1)
@@ -95,6 +98,7 @@ func TestCheckpoint_keepsEveryPinnedVersionOfSeveralPages(t *testing.T) {
 }
 
 func TestRecovery_restoresEveryPageOfPinsAndRevocations(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	recovered, intact := startTwoShards(t)
 	parent := addRecord(t, recovered, model.Repository{})
@@ -126,6 +130,7 @@ func TestRecovery_restoresEveryPageOfPinsAndRevocations(t *testing.T) {
 }
 
 func TestRecovery_keepsItsPinsWhileAnotherShardMayClaimOne(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for name, prepare := range map[string]func(t *testing.T, other leader){
 		"unavailable": func(_ *testing.T, other leader) { other.service.config.Network.SetFault("the node is faulty") },
@@ -150,6 +155,7 @@ func TestRecovery_keepsItsPinsWhileAnotherShardMayClaimOne(t *testing.T) {
 }
 
 func TestRecovery_beginsBeforeTheFirstRequestOfItsEpoch(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	n := startSingleOwner(t)
 	require.NoError(t, n.host.Recreate(1, []model.NodeID{1}, 0))
@@ -159,6 +165,7 @@ func TestRecovery_beginsBeforeTheFirstRequestOfItsEpoch(t *testing.T) {
 }
 
 func TestRecovery_repeatsAStepThatFailed(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	callCount := 0
 	require.NoError(t, startSingleOwner(t).waitForLeader(1).repeatUntilComplete(t.Context(), func() (bool, error) {

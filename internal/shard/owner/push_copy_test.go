@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -84,6 +85,7 @@ func TestPush_isNotAppliedIfTheSearchForItsOriginalFails(t *testing.T) {
 }
 
 func TestPush_copyOfAnyAtomicPushIsRecognizedAfterAFetchByItsToken(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	n := startSingleOwner(t)
 	for _, updateCount := range []int{1, largeUpdateCount + 1} {
@@ -136,6 +138,7 @@ func TestPush_copyWhosePackNoLongerUnpacksIsNotReportedAsRejected(t *testing.T) 
 }
 
 func TestPush_copyIsNotAppliedAfterManyUpdatesAndTheFirstRewind(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	n := startSingleOwner(t)
 	for _, isLanding := range []bool{false, true} {
@@ -157,6 +160,7 @@ func TestPush_copyIsNotAppliedAfterManyUpdatesAndTheFirstRewind(t *testing.T) {
 }
 
 func TestPush_newPushSucceedsAcrossTheFirstRewind(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	n := startSingleOwner(t)
 	p := gitPusher{n, n.createTarget("a/b")}

@@ -10,9 +10,11 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/pushdedup"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestPush_recordsOfARepositoryTokenAreLimited(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	n := startSingleOwner(t)
 	l := n.waitForLeader(1)

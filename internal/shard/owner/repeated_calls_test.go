@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -38,6 +39,7 @@ func (c *routedCluster) runAcrossFailover(methodID uint8, beforeRetry func(), op
 }
 
 func TestCollection_reportsItsRemovedObjectsAcrossAFailover(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for name, idempotency := range map[string]*model.Idempotency{"unkeyed": nil, "keyed": {Key: [16]byte{1}}} {
 		t.Run(name, func(t *testing.T) {

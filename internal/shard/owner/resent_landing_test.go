@@ -14,11 +14,13 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
 // The branch has the commit before the original landing, which therefore has no ref event.
 func TestPush_copyOfALandingWithoutAnEventKeepsARewind(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct{ losesHistory, hasOtherPusher bool }{
 		"recorded":               {false, false},

@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -91,6 +92,7 @@ func invertUpdates(updates []model.RefUpdate) (inverted []model.RefUpdate) {
 
 // Each client has its own token, and resends only before its next command.
 func TestPush_randomCommandsAreDecidedOnceAcrossFailovers(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	owner, follower := startTwoReplicas(t)
 	for seed := range uint64(12) {
@@ -143,6 +145,7 @@ func TestPush_randomCommandsAreDecidedOnceAcrossFailovers(t *testing.T) {
 }
 
 func TestPush_copyIsRecognizedBeyondTheCachedHistory(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	owner, follower := startTwoReplicas(t)
 	for index, counts := range []struct{ pushed, before, after int }{{1, largeUpdateCount, largeUpdateCount}, {3000, 1, 1}} {
@@ -371,6 +374,7 @@ func (c *inlineContext) Done() <-chan struct{} {
 }
 
 func TestPush_copyIsNotAppliedAfterADryRunIfTheCachedHistoryLacksItsOriginal(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
 	request, other := p.beginCommand(true, newTagUpdates("", 1, tip)...), p.withNewToken()
@@ -384,6 +388,7 @@ func TestPush_copyIsNotAppliedAfterADryRunIfTheCachedHistoryLacksItsOriginal(t *
 }
 
 func TestPush_copyOfALargeAtomicPushIsRecognized(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	n := startSingleOwner(t)
 	p, tip := createRewoundRepository(n, "a/b")

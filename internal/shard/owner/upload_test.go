@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/durable/durabletest"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -39,6 +40,7 @@ func (n *testNode) uploadPack(target shardapi.Target) *shardapi.PushCall {
 }
 
 func TestUpload_needsPackAndIndexOnASecondNode(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1, 2})
 	n, follower := c.startNode(1), c.startNodeWithoutMethods(2)
@@ -76,6 +78,7 @@ func TestUpload_needsTheOwnersCopyToBeDurable(t *testing.T) {
 }
 
 func TestUpload_isNotPublishedAfterItsSecondHolderHasLeft(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1, 2})
 	n, voterWithoutCopy, learner := c.startNode(1), c.startNodeWithoutMethods(2), c.startNode(3)
@@ -90,6 +93,7 @@ func TestUpload_isNotPublishedAfterItsSecondHolderHasLeft(t *testing.T) {
 }
 
 func TestUpload_isNotPublishedWhileTheVotersChange(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	n := startSingleOwner(t)
 	call := n.uploadPack(n.createTarget("a/b"))

@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // commitIDs has no commit, and then a chain in which each commit is the parent of the next.
@@ -226,6 +227,7 @@ func generateUpdates(random *rand.Rand, refs map[string]object.ID) (updates []mo
 
 // Few refs, commits and tokens make most pushes repetitions of earlier ones.
 func TestRule_randomTransmissionsAreAppliedAtMostOnce(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	counts := map[string]int{}
 	for seed := range uint64(2400) {

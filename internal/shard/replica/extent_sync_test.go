@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // countingStore counts the rows that scans read.
@@ -162,6 +163,7 @@ func TestScanExtents_findsAFileOfAnotherSize(t *testing.T) {
 }
 
 func TestSyncExtents_keepsAMissingExtentPendingAfterAnyNumberOfFailures(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	f := newExtentFixture(t)
 	stage := f.openStage()
 	f.commitChange(model.Change{AddedExtents: []model.Extent{{ID: stage.NewExtentID(0)}}}, stage.Index)

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/storage/objectstore"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/layer"
 )
 
@@ -39,6 +40,7 @@ func listFailedNames(list FailureList) (names []string) {
 }
 
 func TestRestore_failsExactlyTheRepositoriesThatVerifyNames(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	source, root, parent := newModelCluster(), model.NewRepoID(1), model.NewRepoID(1)
 	versions := []model.Snapshot{newFileLayer(9).GetSnapshot(root), newFileLayer(3).GetSnapshot(parent)}
 	source.addRepository("team/root", root, newFileLayer(9))
@@ -100,6 +102,7 @@ func (s unreadableStore) GetRange(ctx context.Context, name string, offset, leng
 }
 
 func TestRestore_continuesAfterAnUnreadableTablePage(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const repositoryCount = 1500
 	source, intact := newModelCluster(), newMemoryStore()
 	for index := range repositoryCount {

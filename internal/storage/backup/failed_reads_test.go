@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/storage/objectstore"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // faultyStore fails the read or listing that takes remainingReads to -1, and no other call.
@@ -36,6 +37,7 @@ func (s *faultyStore) List(ctx context.Context, directory string) ([]objectstore
 }
 
 func TestStore_losesNothingAfterAFailureOfAnyRead(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const repositoryCount = 2
 	source := newFilledCluster(repositoryCount)
 	// Each command may fail, but must have done its whole job if it reports success.

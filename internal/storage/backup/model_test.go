@@ -19,6 +19,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/propertytest"
 	"gitfleet/internal/worker/layer"
 )
@@ -184,6 +185,7 @@ func (c *modelCluster) addRepository(name string, id model.RepoID, own *layer.La
 func discardLog(string, ...any) {}
 
 func TestRestore_reproducesAnyVersionsOfALayer(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	ctx := t.Context()
 	propertytest.Check(t, func(t *rapid.T) {
 		source, target, store, parent := newModelCluster(), newModelCluster(), newMemoryStore(), model.NewRepoID(1)

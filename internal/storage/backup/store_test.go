@@ -21,6 +21,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/storage/objectstore"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/layer"
 )
 
@@ -118,6 +119,7 @@ func requireListedBackupsIntact(t *testing.T, store objectstore.Store) []*Summar
 }
 
 func TestCreate_continuesFromItsCheckpointAndExportsNoUnchangedRepository(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const repositoryCount = backupapi.MaxListedRecords + 2
 	cluster, store, exportCount := newFilledCluster(repositoryCount), newMemoryStore(), 0
 	ctx, cancel := context.WithCancel(t.Context())
@@ -196,6 +198,7 @@ func TestCreate_omitsTheForksOfABrokenBaselineAndStopsInAnOutage(t *testing.T) {
 }
 
 func TestStore_listsOnlyIntactBackupsAfterAFailureOfAnyWrite(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	cluster := newFilledCluster(2)
 	for writeCount, err := 0, errStoreFailed; err != nil; writeCount++ {
 		store := newMemoryStore()

@@ -24,6 +24,7 @@ import (
 	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/propertytest"
 	"gitfleet/internal/support/status"
 )
@@ -109,6 +110,7 @@ func connectNodes(t *testing.T, nodes []testNode) {
 }
 
 func TestCache_holderSendsEachByteOnceToAllNodes(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	nodes := startNodes(t, 11)
 	connectNodes(t, nodes)
 	for role, id := range map[string]model.ExtentID{"replica": testStage.NewExtentID(0), "origin": newLocalID(true)} {

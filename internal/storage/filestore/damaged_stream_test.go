@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // deadlineRecorder accepts the write deadlines that chunkfile.NewHandler sets.
@@ -22,6 +23,7 @@ type deadlineRecorder struct{ *httptest.ResponseRecorder }
 func (deadlineRecorder) SetWriteDeadline(time.Time) error { return nil }
 
 func TestPull_storesTheWholeExtentOrNothingWhereverItsStreamIsDamaged(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	const frameBytes = 8 + chunkBytes
 	content := testContent[:chunkBytes+100]

@@ -7,9 +7,11 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestAcquire_readsMoreExtentsThanTheDescriptorLimit(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const descriptorLimit = 384
 	filetest.SetDescriptorLimit(t, descriptorLimit)
 	store := startStores(t)[0]

@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -126,6 +127,7 @@ func TestPull_removedSpoolFallsBackToReplica(t *testing.T) {
 }
 
 func TestPull_resumesFailedTransfer(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	stores := startStores(t)
 	replicateContent(t, testContent, stores[0])
 	path := stores[0].getPath(testID)
@@ -152,6 +154,7 @@ func TestPull_rejectsWrongSize(t *testing.T) {
 }
 
 func TestPullLimited_obeysRepairLimiter(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	stores := startStores(t)
 	replicateContent(t, testContent, stores[0])
 	stores[1].RepairLimiter().SetBurst(chunkBytes)

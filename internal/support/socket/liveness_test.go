@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/socket/sockettest"
 )
 
@@ -35,6 +36,7 @@ func startTransfer(t *testing.T, isDropped bool, transfer func(*Conn, []byte) (i
 }
 
 func TestConn_CloseWhenUnacknowledged_endsOnlyConnectionsWhosePacketsAreDropped(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	slowReader, blockedWrite := startTransfer(t, false, (*Conn).Write)
 	slowWriter, blockedRead := startTransfer(t, false, (*Conn).Read)
 	_, droppedWrite := startTransfer(t, true, (*Conn).Write)

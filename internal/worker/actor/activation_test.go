@@ -12,6 +12,7 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
@@ -143,6 +144,7 @@ func TestHost_RunCall_pinsActorsWithinResidentBudget(t *testing.T) {
 }
 
 func TestHost_RunCall_refusesLayersAboveLimit(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	node := newTestNode(t)
 	large := node.createRepositoryWithRefs(quota.MaxLayerBytes + 1<<20)
 	fork := large.fork()

@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -351,6 +352,7 @@ func runCollectionModel(t *testing.T, seed uint64, counts map[string]int) {
 var collectionSeedCount = flag.Uint64("collection-seeds", 8, "histories of TestHost_collectionsMatchModel")
 
 func TestHost_collectionsMatchModel(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	counts := map[string]int{}
 	for seed := range *collectionSeedCount {

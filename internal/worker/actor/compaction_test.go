@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -100,6 +101,7 @@ type modelRepository struct {
 // TestHost_forkChainsMatchModel checks that no combination of pushes, restricted forks,
 // flattening, checkpoints and restarts loses or leaks a ref or a commit.
 func TestHost_forkChainsMatchModel(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for seed, restrictionInterval := range []int{1000, 30, 3} {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
 		node := newTestNode(t)
@@ -161,6 +163,7 @@ func TestHost_ResolveForkPoint_rejectsWhatParentCannotSee(t *testing.T) {
 }
 
 func TestHost_Prepare_waitsForTheFlatteningOfSupersededRefs(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	r, previous := newTestNode(t).createRepository(), object.ID{}
 	for range 4 {
 		tip := r.pushCommit(mainBranch)

@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -32,6 +33,7 @@ func (r *testRepository) tryShallowClone() (*actorapi.FetchResponse, error) {
 }
 
 func TestHost_Fetch_forksOfMovingParentShareOneDeriveKey(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	node := newTestNode(t)
 	keys := map[[16]byte]bool{}
 	node.interceptDerive = func(request *actorapi.DeriveRequest) error {
@@ -73,6 +75,7 @@ func TestHost_Fetch_survivesDeriveFailureExceptOverload(t *testing.T) {
 }
 
 func TestHost_Fetch_releasesDedicatedWorkerWhileItWaitsForADerivation(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	node := newTestNode(t)
 	fork := createLargeBaseline(node).fork()
 	node.host = NewHost(Config{

@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
@@ -57,6 +58,7 @@ func TestPlanFlattening_knownIssueCopiesLargeLayersBeyondItsLimits(t *testing.T)
 }
 
 func TestHost_Prepare_continuesAfterAFlatteningAboveTheGrowthLimit(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	defaultGrowthBytes := maxInheritedGrowthBytes
 	t.Cleanup(func() { maxInheritedGrowthBytes = defaultGrowthBytes })
 	maxInheritedGrowthBytes = deltaBaseBytes

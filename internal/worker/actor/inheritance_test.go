@@ -13,6 +13,7 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
@@ -70,6 +71,7 @@ func buildUnflattenedChain(root *testRepository, updateAncestor func(*testReposi
 }
 
 func TestHost_loadInheritance_omitsSupersededRefsOfALargeLineage(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const deletedBranch = "refs/heads/deleted"
 	root := newTestNode(t).createRepository()
 	root.pushTaggedCommit()
@@ -126,6 +128,7 @@ func (r *testRepository) forkWithoutRefs() *testRepository {
 }
 
 func TestHost_loadInheritance_sharesLayersUnlessTheParentHasExcessRefs(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const refCount = 7500
 	node := newTestNode(t)
 	parent := node.buildChainOfRefUpdates(3, refCount, longBranchPrefix).fork()
@@ -136,6 +139,7 @@ func TestHost_loadInheritance_sharesLayersUnlessTheParentHasExcessRefs(t *testin
 }
 
 func TestHost_loadInheritance_keepsMergedRefsResident(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	node := newTestNode(t)
 	r, newest := buildUnflattenedChain(node.createRepository(), func(*testRepository) {})
 	sibling := r.fork()
@@ -164,6 +168,7 @@ func (n *testNode) measureLayerAllocation(snapshot model.Snapshot) int {
 
 // The OOM kill needs a cgroup and depends on the garbage collector, so this sums the memory that the last load needs.
 func TestHost_loadInheritance_fitsRenamedRefsInAnExclusiveWorker(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const runtimeBytes = 80 << 20 // GOMEMLIMIT of an exclusive worker.
 	node := newTestNode(t)
 	r := node.createRepository()

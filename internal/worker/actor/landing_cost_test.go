@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -77,6 +78,7 @@ func newBusyLandings(branch busyBranch, round int) (sources []object.ID, packs [
 
 // Reading the long history exceeds the budget of a shared worker, so the first attempts must also keep their progress.
 func TestHost_Prepare_costOfALandingDoesNotGrowWithTheBranch(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	const maxFailedCount = 10
 	measureMaxCost := func(landingCounts ...int) (maxCost time.Duration, failedCount int) {

@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // modelCommit is a commit whose message identifies its change: an original and its copies share it.
@@ -214,6 +215,7 @@ func runLandingModel(t *testing.T, seed uint64) {
 }
 
 func TestHost_Prepare_landsEachChangeOnceInRandomHistories(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for seed := range uint64(50) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runLandingModel(t, seed) })
 	}

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -126,6 +127,7 @@ func TestHost_Prepare_peelsNestedTags(t *testing.T) {
 }
 
 func TestHost_Prepare_enforcesRefLimit(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	parent := newTestNode(t).createRepository()
 	commit := parent.pushCommit(mainBranch)
 	updates := make([]model.RefUpdate, MaxRefCount-1)

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb"
 )
@@ -95,6 +96,7 @@ func TestHost_Compact_keepsOrMovesTheForkPoint(t *testing.T) {
 }
 
 func TestHost_Compact_keepsDroppedTargetsWhoseEventsHaveExpired(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const topicBranch = "refs/heads/topic"
 	r := newTestNode(t).createRepository()
 	pushUpdates := func(updates ...model.RefUpdate) {

@@ -18,6 +18,7 @@ import (
 	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -283,6 +284,7 @@ func (r *visibleRepository) pushHistory(commitCount int) {
 // TestHost_visibilityMatchesPlainWalk covers promise P4 for every type of object, through restricted
 // forks of restricted forks, kept tags, compaction, flattening and restarts.
 func TestHost_visibilityMatchesPlainWalk(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for seed, restrictionInterval := range []int{1, 2, 4, 12} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

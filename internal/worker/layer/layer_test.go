@@ -13,6 +13,7 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/propertytest"
 	"gitfleet/internal/support/status"
 )
@@ -60,6 +61,7 @@ func requireMergedRefs(t *testing.T, expected map[string]object.ID, ancestors []
 }
 
 func TestRefs_matchMapAcrossForks(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var ancestors []*Layer

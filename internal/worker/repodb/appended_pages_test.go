@@ -13,6 +13,7 @@ import (
 
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 	"gitfleet/internal/worker/repodb/pagemap"
@@ -33,6 +34,7 @@ func listMultiples(step, limit uint64) (seqs []uint64) {
 }
 
 func TestCheckpoint_writesWhatChanged(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const effectCount, batchSize = 400, 8
 	for _, packBytes := range []int{20_000, 100_000} {
 		h := newHistory(t, 1, effectCount, packBytes, 10)
@@ -121,6 +123,7 @@ func TestCheckpoint_copiesUnlessItMayAppend(t *testing.T) {
 }
 
 func TestCheckpoint_boundsEventsInBytes(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const effectCount, refCount, batchSize = 120, 300, 10
 	h := newHistory(t, 1, 0, 0, 1)
 	for seq := range uint64(effectCount) {

@@ -9,6 +9,7 @@ import (
 
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
@@ -72,6 +73,7 @@ func TestReadChunks_servesExactlyTheRetainedVersions(t *testing.T) {
 }
 
 func TestReadChunks_damageIsHarmlessOrCorrupt(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const lastSeq = 4
 	h := newHistory(t, 1, lastSeq, 120_000, 1000)
 	require.NoError(t, h.checkpoint(1, lastSeq))

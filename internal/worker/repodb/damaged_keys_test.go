@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -30,6 +31,7 @@ func TestCheckpoint_refusesDamagedKeyColumns(t *testing.T) {
 }
 
 func TestCheckpoint_flippedBitGivesNoWrongLayer(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	h, random := newHistory(t, 1, 40, 20, 5), rand.New(rand.NewPCG(1, 2))
 	require.NoError(t, h.checkpoint(1, 8, 4))
 	intact, detectedCount := h.readFile(), 0
@@ -83,6 +85,7 @@ func TestCheckpoint_keepsChunksWithDamagedKeyColumns(t *testing.T) {
 
 // A file that Verify accepts is copied to other replicas, so their checkpoints must be able to update it.
 func TestVerify_acceptsNoFlippedBitThatBreaksACheckpoint(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const headerBytes = 100
 	h := newHistory(t, 1, 40, 20, 5)
 	require.NoError(t, h.checkpoint(1, 8, 4))

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
@@ -172,6 +173,7 @@ func TestCheckpoint_replacesInterruptedCopy(t *testing.T) {
 }
 
 func TestLoad_damageIsHarmlessOrCorrupt(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const lastSeq = 12
 	h := newHistory(t, 1, lastSeq, 20, 5)
 	require.NoError(t, h.checkpoint(1, lastSeq-3))

@@ -9,11 +9,13 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable/durabletest"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/layer"
 )
 
 // Dirty pages count against the memory of a worker, so their number must not follow the size of a database.
 func TestCheckpoint_boundsItsDirtyBytes(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const refCount, maxDirtyBytes = 1500, 3 << 20
 	h := newHistory(t, 1, 0, 0, 1)
 	addEffect := func(effect layer.Effect) {

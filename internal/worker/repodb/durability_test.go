@@ -9,10 +9,12 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/storage/durable/durabletest"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
 
 func TestDatabase_everyWriteIsDurable(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	for name, testCase := range map[string]struct {
 		storedSeq uint64
 		write     func(h *history) error

@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
@@ -28,6 +29,7 @@ func (h *history) listEventSeqs(afterSeq, untilSeq uint64, limit int) (seqs []ui
 }
 
 func TestAppendEffects_servesTheSameVersionsAndEventsAsTables(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const effectCount, pinnedSeq = 300, 20
 	for seed := range uint64(3) {
 		h, random := newHistory(t, seed, effectCount, 2500, 100), rand.New(rand.NewPCG(seed, 1))
@@ -56,6 +58,7 @@ func TestAppendEffects_servesTheSameVersionsAndEventsAsTables(t *testing.T) {
 }
 
 func TestAppendEffects_interruptedAppendIsRepeatedByCheckpoint(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	h := newHistory(t, 1, 9, 20, 5)
 	require.NoError(t, h.checkpoint(1, 3))
 	require.True(t, h.appendEffects(4, 5))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 )
 
 // listSeqs returns the numbers from 1 to lastSeq for which isIncluded holds.
@@ -21,6 +22,7 @@ func listSeqs(lastSeq uint64, isIncluded func(seq uint64) bool) (seqs []uint64) 
 
 // Checkpoints with and without enough pins for packSeqs alternate, as during a rolling upgrade.
 func TestLoad_servesEveryPinnedVersionWithAndWithoutPackSeqs(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const lastSeq, batchSize = 1500, 100
 	for seed, packBytes := range []int{100, 100, 100, 47_000} {
 		h, random := newHistory(t, uint64(seed), lastSeq, packBytes, 3+20*seed), rand.New(rand.NewPCG(uint64(seed), 0))
@@ -38,6 +40,7 @@ func TestLoad_servesEveryPinnedVersionWithAndWithoutPackSeqs(t *testing.T) {
 }
 
 func TestLoad_pagesReadAreIndependentOfTheNumberOfPins(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	countPages := func(pinCount uint64) (meanCount float64) {
 		const sampleCount = 50
 		h := newHistory(t, 1, int(pinCount), 1000, 20)

@@ -8,11 +8,13 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/layer"
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
 
 func TestCheckpoint_prunesMoreRefNamesThanFitInMemory(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const versionCount, refCount, lastSeq = 8, 3000, 30
 	h := newHistory(t, 1, 0, 0, 1)
 	var pinnedSeqs []uint64

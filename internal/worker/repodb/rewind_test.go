@@ -8,6 +8,7 @@ import (
 
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 )
@@ -24,6 +25,7 @@ func (h *history) replaceEffects(seq uint64) {
 }
 
 func TestCheckpoint_replacesEffectsOfDroppedHistory(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	const storedSeq, lastSeq = 14, 18
 	for _, tableSeq := range []uint64{1, 8, storedSeq - 1} {
 		for keptSeq := range uint64(storedSeq) {

@@ -4,9 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestErasure_periodicallyReplacesLogThatIsNeverIdle(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	g := startGroup(t, 1)
 	n := g.nodes[0]
 	runBusyTicks := func(count int) {

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/propertytest"
 )
 
@@ -159,6 +160,7 @@ func requireBalanced(t *testing.T, m *Map) {
 }
 
 func TestPlanMoves_thousandNodesNeedFewMoves(t *testing.T) {
+	prerequisite.SkipIfShort(t)
 	m := NewMap("test", createNodes(0, 999, 3), 16000)
 	requireBalanced(t, m)
 	require.Empty(t, PlanMoves(m, testMaxMoves, nil))
