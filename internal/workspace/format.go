@@ -1,0 +1,200 @@
+package workspace
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	manifestPrefix = "gitfleet workspace\n\nversion "
+	formatVersion  = "1"
+	branchPrefix   = "refs/heads/"
+	// detailsFile is the name of the blob with the details, in the tree of the details commit.
+	detailsFile = "details"
+	gitlinkMode = "160000"
+)
+
+var objectIDPattern = regexp.MustCompile(`^([0-9a-f]{40}|[0-9a-f]{64})$`)
+
+// manifest is the message of a workspace commit, whose tree is the working tree.
+type manifest struct {
+	// head is a full ref name, which need not be in branches, or the id of a detached HEAD.
+	head string
+	// branches is keyed by full ref name.
+	branches map[string]branch
+	// indexCommit has the index as its tree, except for the entries that the details describe.
+	indexCommit string
+	// detailsCommit is empty if there are no details.
+	detailsCommit string
+}
+
+type branch struct {
+	id string
+	// upstream is the full name of the ref of origin that the branch tracks, or empty.
+	upstream string
+}
+
+func (m manifest) isDetached() bool { return !strings.HasPrefix(m.head, "refs/") }
+
+// listTips returns the distinct commits of HEAD and the branches.
+func (m manifest) listTips() (ids []string) {
+	if m.isDetached() {
+		ids = append(ids, m.head)
+	}
+	for _, branch := range m.branches {
+		ids = append(ids, branch.id)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func (m manifest) encode() string {
+	lines := []string{manifestPrefix + formatVersion, "head " + m.head, "index " + m.indexCommit}
+	if m.detailsCommit != "" {
+		lines = append(lines, "details "+m.detailsCommit)
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.branches)) {
+		branch := m.branches[name]
+		lines = append(lines, strings.TrimSuffix("branch "+name+" "+branch.id+" "+branch.upstream, " "))
+	}
+	return joinRecords(lines, "\n")
+}
+
+func parseManifest(message string) (manifest, error) {
+	m := manifest{branches: map[string]branch{}}
+	text, isManifest := strings.CutPrefix(message, manifestPrefix)
+	if !isManifest {
+		return m, errors.New("the commit was not written by gitfleet workspace save")
+	}
+	version, text, _ := strings.Cut(text, "\n")
+	if version != formatVersion {
+		return m, fmt.Errorf("the format version is %q, and this gitfleet reads %s: upgrade it", version, formatVersion)
+	}
+	isID := objectIDPattern.MatchString
+	for _, line := range splitRecords(text, "\n") {
+		fields := append(strings.Split(line, " "), "", "", "")
+		switch key, value := fields[0], fields[1]; {
+		case key == "head" && (isID(value) || strings.HasPrefix(value, "refs/")):
+			m.head = value
+		case key == "index" && isID(value):
+			m.indexCommit = value
+		case key == "details" && isID(value):
+			m.detailsCommit = value
+		case key == "branch" && strings.HasPrefix(value, branchPrefix) && isID(fields[2]):
+			m.branches[value] = branch{id: fields[2], upstream: fields[3]}
+		default:
+			return m, fmt.Errorf("the manifest has the invalid line %q", line)
+		}
+	}
+	if m.head == "" || m.indexCommit == "" {
+		return m, errors.New("the manifest lacks the line head or index")
+	}
+	return m, nil
+}
+
+// The kinds of details.
+const (
+	kindConflict        = "conflict"      // The value is "MODE ID STAGE\tPATH".
+	kindIntentToAdd     = "intent-to-add" // The value is "MODE ID STAGE\tPATH".
+	kindSkipWorktree    = "skip-worktree"
+	kindAssumeUnchanged = "assume-unchanged"
+	kindDirectory       = "directory" // A directory without stored files.
+	kindOmitted         = "omitted"   // The value describes something that is not stored.
+)
+
+// details maps a kind to its values, which are paths unless the kind says otherwise. It holds what a tree cannot.
+type details map[string][]string
+
+func (d details) add(kind string, values ...string) { d[kind] = append(d[kind], values...) }
+
+func (d details) encode() string {
+	var text strings.Builder
+	for _, kind := range slices.Sorted(maps.Keys(d)) {
+		for _, value := range d[kind] {
+			text.WriteString(kind + " " + value + "\x00")
+		}
+	}
+	return text.String()
+}
+
+func parseDetails(text string) (details, error) {
+	d := details{}
+	for _, record := range splitRecords(text, "\x00") {
+		kind, value, _ := strings.Cut(record, " ")
+		isValid := kind == kindOmitted
+		switch kind {
+		case kindConflict, kindIntentToAdd:
+			isValid = isWorkingTreePath(parseIndexEntry(value).path)
+		case kindSkipWorktree, kindAssumeUnchanged, kindDirectory:
+			isValid = isWorkingTreePath(value)
+		}
+		if !isValid {
+			return nil, fmt.Errorf("the details have the invalid record %q", record)
+		}
+		d.add(kind, value)
+	}
+	return d, nil
+}
+
+func isWorkingTreePath(path string) bool {
+	return filepath.IsLocal(path) && !slices.Contains(strings.Split(strings.ToLower(path), "/"), ".git")
+}
+
+// writeCommit does not use git commit-tree, which depends on the user's identity and re-encodes the message.
+func (c *clone) writeCommit(tree, message string, parents ...string) (string, error) {
+	lines := []string{"tree " + tree}
+	for _, parent := range parents {
+		lines = append(lines, "parent "+parent)
+	}
+	identity := fmt.Sprintf("gitfleet <workspace@gitfleet.invalid> %d +0000", time.Now().Unix())
+	lines = append(lines, "author "+identity, "committer "+identity, "", message)
+	return c.privateGit.withInput(strings.Join(lines, "\n")).run("hash-object", "-w", "-t", "commit", "--stdin")
+}
+
+// writeDetails returns a commit whose tree has d and the blobs of its conflicts, or "" if d is empty.
+func (c *clone) writeDetails(d details) (string, error) {
+	text := d.encode()
+	if text == "" {
+		return "", nil
+	}
+	blob, err := c.privateGit.withInput(text).run("hash-object", "-w", "--stdin")
+	if err != nil {
+		return "", err
+	}
+	entries := []string{"100644 blob " + blob + "\t" + detailsFile}
+	for _, value := range d[kindConflict] {
+		if entry := parseIndexEntry(value); entry.mode != gitlinkMode {
+			entries = append(entries, "100644 blob "+entry.id+"\t"+entry.id)
+		}
+	}
+	slices.Sort(entries)
+	tree, err := c.privateGit.withInput(joinRecords(slices.Compact(entries), "\n")).run("mktree", "--missing")
+	if err != nil {
+		return "", err
+	}
+	return c.writeCommit(tree, "gitfleet workspace details\n")
+}
+
+// readWorkspace reads the manifest and the details of a workspace commit.
+func (c *clone) readWorkspace(commit string) (manifest, details, error) {
+	text, err := c.git.run("cat-file", "commit", commit)
+	if err != nil {
+		return manifest{}, nil, err
+	}
+	_, message, _ := strings.Cut(text, "\n\n")
+	m, err := parseManifest(message)
+	if err != nil || m.detailsCommit == "" {
+		return m, details{}, err
+	}
+	if text, err = c.git.run("cat-file", "blob", m.detailsCommit+":"+detailsFile); err != nil {
+		return m, nil, err
+	}
+	d, err := parseDetails(text)
+	return m, d, err
+}

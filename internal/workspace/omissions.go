@@ -1,0 +1,110 @@
+package workspace
+
+import (
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// operation is a git command that keeps state between invocations.
+type operation struct {
+	name string
+	// marker exists while the operation is in progress. It is a ref if isRef, and otherwise in the Git directory.
+	marker string
+	isRef  bool
+	// quitArguments discard the state.
+	quitArguments []string
+}
+
+var operations = []operation{
+	{"rebase", "rebase-merge", false, []string{"rebase", "--quit"}},
+	{"rebase", "rebase-apply/rebasing", false, []string{"rebase", "--quit"}},
+	{"git am", "rebase-apply/applying", false, []string{"am", "--quit"}},
+	{"merge", "MERGE_HEAD", false, []string{"merge", "--quit"}},
+	{"cherry-pick", "CHERRY_PICK_HEAD", true, []string{"cherry-pick", "--quit"}},
+	{"revert", "REVERT_HEAD", true, []string{"revert", "--quit"}},
+	{"sequence of cherry-picks or reverts", "sequencer", false, []string{"cherry-pick", "--quit"}},
+	{"bisection", "BISECT_START", false, []string{"bisect", "reset", "HEAD"}},
+}
+
+// listOperations returns the operations in progress.
+func (c *clone) listOperations() (found []operation, err error) {
+	for _, operation := range operations {
+		exists := hasFile(filepath.Join(c.gitDirectory, operation.marker))
+		if operation.isRef && hasFile(filepath.Join(c.gitDirectory, "reftable")) { // There, a ref is not a file.
+			_, err := c.git.run("rev-parse", "--quiet", "--verify", operation.marker)
+			if err != nil && !hasExitCode(err, 1) {
+				return nil, err
+			}
+			exists = err == nil
+		}
+		if exists {
+			found = append(found, operation)
+		}
+	}
+	return found, nil
+}
+
+// listRepositoryOmissions describes the content of the Git directory that a save does not store.
+func (c *clone) listRepositoryOmissions(refs *localRefs) ([]string, error) {
+	omissions := slices.Clone(refs.omissions)
+	inProgress, err := c.listOperations()
+	if err != nil {
+		return nil, err
+	}
+	for _, operation := range inProgress {
+		omissions = append(omissions, "the state of the "+operation.name+" in progress")
+	}
+	if worktrees, _ := os.ReadDir(filepath.Join(c.commonDirectory, "worktrees")); len(worktrees) > 0 {
+		omissions = append(omissions, "the other working trees of git worktree")
+	}
+	if hasFile(filepath.Join(c.gitDirectory, "info", "sparse-checkout")) {
+		omissions = append(omissions, "the patterns of the sparse checkout")
+	}
+	if containsFile(filepath.Join(c.commonDirectory, "lfs", "objects")) {
+		omissions = append(omissions, "the Git LFS objects of commits and of the index; "+
+			"the LFS files in the working tree are stored with their content")
+	}
+	localIDs := maps.Clone(refs.otherIDs)
+	if localIDs["refs/stash"] != "" {
+		omissions = append(omissions, "the stashes")
+		delete(localIDs, "refs/stash")
+	}
+	if len(localIDs) == 0 {
+		return omissions, nil
+	}
+	remoteIDs, err := c.listRemoteRefs()
+	maps.DeleteFunc(localIDs, func(name, id string) bool { return remoteIDs[name] == id })
+	if len(localIDs) > 0 {
+		omissions = append(omissions, "refs that origin lacks: "+formatNames(slices.Sorted(maps.Keys(localIDs))))
+	}
+	return omissions, err
+}
+
+// containsFile reports whether there is anything but directories below directory.
+func containsFile(directory string) (found bool) {
+	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error { // The callback never fails.
+		if found = err == nil && !entry.IsDir(); found {
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return found
+}
+
+// formatNames quotes the first few names, and counts the others.
+func formatNames(names []string) string {
+	const maxCount = 5
+	var quoted []string
+	for _, name := range names[:min(len(names), maxCount)] {
+		quoted = append(quoted, fmt.Sprintf("%q", name))
+	}
+	if len(names) > maxCount {
+		quoted = append(quoted, fmt.Sprintf("and %d more", len(names)-maxCount))
+	}
+	return strings.Join(quoted, ", ")
+}
