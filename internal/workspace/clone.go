@@ -19,6 +19,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"gitfleet/internal/git/protocol"
 )
 
 // rawAttributes has precedence over every .gitattributes file.
@@ -52,8 +54,8 @@ type clone struct {
 func openClone(ctx context.Context, options Options) (*clone, error) {
 	git := gitRunner{ctx: ctx, directory: options.Directory, environment: options.Environment}
 	ref := "refs/workspaces/" + options.Name
-	if _, err := git.run("check-ref-format", ref); hasExitCode(err, 1) {
-		return nil, fmt.Errorf("workspace name %q is invalid: %q must be a valid ref name", options.Name, ref)
+	if err := protocol.ValidateRefName(ref); err != nil {
+		return nil, fmt.Errorf("workspace name %q is invalid: %w", options.Name, err)
 	}
 	output, err := git.run("rev-parse", "--path-format=absolute", "--show-toplevel", "--git-dir", "--git-common-dir",
 		"--git-path", "index", "--git-path", "objects", "--show-object-format")

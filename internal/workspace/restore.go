@@ -148,7 +148,7 @@ func (r *restoration) checkUnscannedFiles() error {
 		return nil
 	}
 	for i, name := range slices.Concat(newFiles, r.savedDetails[kindDirectory]) {
-		found, _, err := r.findNonDirectory(name)
+		found, err := r.findNonDirectory(name)
 		if err := errors.Join(err, checkPath(found)); err != nil {
 			return err
 		}

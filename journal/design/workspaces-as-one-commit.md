@@ -1,0 +1,46 @@
+# A saved workspace is one commit with unfiltered files
+
+## Problem
+
+Sandboxes die with uncommitted work. A shell script that pushed `git add -A` from a copy of the index lost the other branches,
+failed on conflicts, and needed a forced push for each checkpoint.
+
+## Invariants
+
+1. Everything that a restore needs is reachable from `refs/workspaces/NAME`. To the server it is an ordinary ref, so compaction, collection,
+   forks, backup and failover need no new code. The cluster test prunes before its last restores.
+2. A save changes nothing that the user sees, and its first parent is the ref's previous commit.
+3. Without `--force`, a restore discards no byte that cannot be checked out again. All checks and downloads precede its first change.
+
+On the client, `git gc` can discard the objects that the cache names, because no local ref holds them. A local ref would appear in
+`git log --all` and `git push --mirror`. So a save verifies the cache, and rebuilds it if that fails.
+
+## Decisions
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| Where is the working tree? | It is the commit's tree, and the index is a parent's tree, as in `git stash` | One tree with `index/` and `worktree/` moves every path. Git's sparse push algorithm compares trees by path, so it would upload everything. REST diffs would be useless. Not built |
+| Filters | None. A private Git directory has `info/attributes` that disable them, which is the only way in git 2.31 | `git add` cannot be reversed: it normalizes mixed line endings, strips notebooks, and replaces LFS files by pointers whose content the server cannot store. The cost is that converted files are uploaded once, and encrypted ones in plain text |
+| The previous commit | A remembered guess, checked by `--force-with-lease` | A fetch before each save adds a request. A plain push would upload the history of a deleted workspace again |
+| Branches | Lines of the message, and parents | A ref for each branch needs forced updates. A fork can read the message with one request |
+| Intent-to-add entries | `git add -N` on placeholders | The real file may have another mode, or be deleted |
+
+## Time
+
+`workspace save` after a one-line edit, with 7,000 files in 3,200 directories, a depth-1 clone, git 2.39 and three local nodes. Everything ran on
+four cores that other work used about half of the time. Three series of 30 saves alternated between the versions.
+
+| Version | Medians, ms | Slowest, ms |
+|---|---|--:|
+| `git ls-files --others`, then a second walk for empty directories and special files | 173, 155, 158 | 260 |
+| One parallel walk, with `git check-ignore` for untracked names | 145, 128, 136 | 182 |
+| Changed files are hashed during that walk | 130, 115, 123 | 176 |
+
+The medians meet the target of 150 ms, and the slowest saves do not. In a trace, the program's start took 20 ms, the walk 40 ms and `git push` 30 to 40 ms.
+Turning off Go's garbage collector gained 7 ms, which did not justify a setting.
+
+## Wrong guesses
+
+- A clean `git status` seemed to prove that a restore loses nothing. It hides files with assume-unchanged or skip-worktree, whatever a
+  lossy filter removes, and ignored files at a saved path. Each has its own check.
+- `git rev-list --missing=print COMMIT^{tree}` fails in a treeless clone. It needs `--no-walk COMMIT`.
