@@ -116,6 +116,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Worker CPU in the main job](design/worker-cpu.md)
 - [Memory of workers and of a node](design/worker-memory.md)
 - [Worker pool](design/worker-pool.md)
+- [A saved workspace is one commit with unfiltered files](design/workspaces-as-one-commit.md)
 - [Who sequences a repository's writes](design/write-sequencing.md)
 
 ## Measurements
