@@ -1,0 +1,78 @@
+"""Follows a ref feed across connections."""
+
+import asyncio
+from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import suppress
+from typing import Self
+
+import httpx
+
+from .. import models
+from .._request import Request
+from .._response import EventParser, convert_error, decode_model
+from .._retry import INITIAL_BACKOFF, AttemptError
+from .transport import AsyncTransport
+
+
+class AsyncRefFeed:
+    """A context manager that yields every ref event after a cursor, once and in order, and reconnects as needed.
+
+    Entering it waits for the starting position. So without a cursor, it has every push that starts after that.
+    """
+
+    cursor: str
+    """The position after the last event that was yielded, or else the starting position."""
+
+    def __init__(self, transport: AsyncTransport, request: Request) -> None:
+        self._transport = transport
+        self._request = request
+        self._events: AsyncGenerator[models.RefEvent | None, None] | None = None
+
+    async def __aenter__(self) -> Self:
+        if self._events is not None:
+            raise RuntimeError("the feed is already open")
+        events = self._read_connections()
+        await anext(events)  # A stream starts with a ready event.
+        self._events = events
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        events, self._events = self._events, None
+        if events is not None:
+            await events.aclose()
+
+    async def __aiter__(self) -> AsyncIterator[models.RefEvent]:
+        if self._events is None:
+            raise RuntimeError("iterate over the feed inside its with statement")
+        while True:
+            # An error or a cancellation ends the generator. The next iteration then resumes at the cursor.
+            async for event in self._events:
+                if event is not None:
+                    yield event
+            if self._events is None:
+                return
+            self._events = self._read_connections()
+
+    async def _read_connections(self) -> AsyncGenerator[models.RefEvent | None, None]:
+        """Yields None for a ready event."""
+        while True:
+            response, url_index = await self._transport.open_response(self._request)
+            try:
+                with suppress(httpx.RequestError):
+                    parser = EventParser()
+                    async for chunk in response.aiter_bytes():
+                        for event_type, data in parser.parse_chunk(chunk):
+                            if event_type == b"failure":
+                                details = decode_model(models.ErrorResponse, data).error
+                                if not details.retryable:
+                                    raise convert_error(details, response)
+                            elif event_type in (b"ready", b"ref_update"):
+                                event = decode_model(models.RefEvent, data)
+                                self.cursor = self._request.query["cursor"] = event.cursor
+                                yield event if event_type == b"ref_update" else None
+            except AttemptError as failure:
+                raise failure.error from None
+            finally:
+                await response.aclose()
+            self._transport.rotation.advance_from(url_index)
+            await asyncio.sleep(INITIAL_BACKOFF)
