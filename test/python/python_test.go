@@ -114,8 +114,8 @@ func startLossyProxy(t *testing.T, targetURL string) string {
 	return server.URL
 }
 
-// startFaultServer returns the URL at which the Python tests kill and start nodes. The methods of a cluster must
-// run on the test's goroutine, so the server sends each action to it, and responds when that has finished.
+// startFaultServer returns the URL at which the Python tests fail and repair nodes. The methods of a cluster
+// must run on the test's goroutine, so the server sends each action to it, and responds when that has finished.
 func startFaultServer(t *testing.T, cluster *testcluster.Cluster, actions chan<- func()) string {
 	routes := http.NewServeMux()
 	addRoute := func(pattern string, action func(*testcluster.Node)) {
@@ -131,6 +131,12 @@ func startFaultServer(t *testing.T, cluster *testcluster.Cluster, actions chan<-
 	addRoute("POST /kill/{node}", (*testcluster.Node).Kill)
 	addRoute("POST /start/{node}", func(node *testcluster.Node) {
 		node.Start()
+		node.WaitUntilReady()
+		cluster.WaitUntilHealthy()
+	})
+	addRoute("POST /pause/{node}", (*testcluster.Node).Pause)
+	addRoute("POST /resume/{node}", func(node *testcluster.Node) {
+		node.Resume()
 		node.WaitUntilReady()
 		cluster.WaitUntilHealthy()
 	})

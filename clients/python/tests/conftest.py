@@ -22,11 +22,9 @@ class Cluster:
     def urls(self) -> list[str]:
         return list(self.node_urls.values())
 
-    def kill_node(self, node_id: str) -> None:
-        httpx.post(f"{self.control_url}/kill/{node_id}", timeout=120).raise_for_status()
-
-    def start_node(self, node_id: str) -> None:
-        httpx.post(f"{self.control_url}/start/{node_id}", timeout=120).raise_for_status()
+    def control_node(self, action: str, node_id: str) -> None:
+        """action is kill, start, pause or resume."""
+        httpx.post(f"{self.control_url}/{action}/{node_id}", timeout=120).raise_for_status()
 
 
 @pytest.fixture(scope="session")

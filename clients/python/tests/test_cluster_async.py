@@ -175,13 +175,14 @@ async def test_feed_resumes_at_a_stored_cursor(fleet: AsyncClient, repo: str) ->
             await read_new_ids(feed, second_id)
 
 
-async def test_writes_and_readers_survive_a_killed_node(
-    fleet: AsyncClient, cluster: Cluster, namespace: str, repo: str
+@pytest.mark.parametrize(("fault", "repair", "idle_timeout"), [("kill", "start", 30), ("pause", "resume", 1)])
+async def test_writes_and_readers_survive_a_failed_node(
+    fleet: AsyncClient, cluster: Cluster, namespace: str, repo: str, fault: str, repair: str, idle_timeout: int
 ) -> None:
     owner = (await fleet.get_placement(repo)).owner
     urls = sorted(cluster.urls, key=lambda url: url != cluster.node_urls[owner])
     async with (
-        AsyncClient(urls, cluster.admin_token, retry_timeout=100) as client,
+        AsyncClient(urls, cluster.admin_token, retry_timeout=100, idle_timeout=idle_timeout) as client,
         client.stream_events(repo) as feed,
         client.stream_namespace_events(namespace, cursor="0") as namespace_feed,
     ):
@@ -189,7 +190,7 @@ async def test_writes_and_readers_survive_a_killed_node(
         assert (await anext(records)).repo == repo
         commit_ids = [await commit_file(client, repo, f"before{index}") for index in range(3)]
         assert await read_new_ids(feed, commit_ids[-1]) == commit_ids
-        cluster.kill_node(owner)
+        cluster.control_node(fault, owner)
         commit_ids += [await commit_file(client, repo, f"after{index}") for index in range(3)]
         fork = await client.fork_repository(repo, name=f"{namespace}/fork")
 
@@ -197,4 +198,4 @@ async def test_writes_and_readers_survive_a_killed_node(
         assert await read_new_ids(feed, commit_ids[-1]) == commit_ids[3:]
         assert (await read_new_ids(namespace_feed, commit_ids[-1]))[1:] == commit_ids
         assert (await anext(records)).repo == fork.name
-    cluster.start_node(owner)
+    cluster.control_node(repair, owner)

@@ -174,11 +174,14 @@ def test_feed_resumes_at_a_stored_cursor(fleet: Client, repo: str) -> None:
             read_new_ids(feed, second_id)
 
 
-def test_writes_and_readers_survive_a_killed_node(fleet: Client, cluster: Cluster, namespace: str, repo: str) -> None:
+@pytest.mark.parametrize(("fault", "repair", "idle_timeout"), [("kill", "start", 30), ("pause", "resume", 1)])
+def test_writes_and_readers_survive_a_failed_node(
+    fleet: Client, cluster: Cluster, namespace: str, repo: str, fault: str, repair: str, idle_timeout: int
+) -> None:
     owner = (fleet.get_placement(repo)).owner
     urls = sorted(cluster.urls, key=lambda url: url != cluster.node_urls[owner])
     with (
-        Client(urls, cluster.admin_token, retry_timeout=100) as client,
+        Client(urls, cluster.admin_token, retry_timeout=100, idle_timeout=idle_timeout) as client,
         client.stream_events(repo) as feed,
         client.stream_namespace_events(namespace, cursor="0") as namespace_feed,
     ):
@@ -186,7 +189,7 @@ def test_writes_and_readers_survive_a_killed_node(fleet: Client, cluster: Cluste
         assert (next(records)).repo == repo
         commit_ids = [commit_file(client, repo, f"before{index}") for index in range(3)]
         assert read_new_ids(feed, commit_ids[-1]) == commit_ids
-        cluster.kill_node(owner)
+        cluster.control_node(fault, owner)
         commit_ids += [commit_file(client, repo, f"after{index}") for index in range(3)]
         fork = client.fork_repository(repo, name=f"{namespace}/fork")
 
@@ -194,4 +197,4 @@ def test_writes_and_readers_survive_a_killed_node(fleet: Client, cluster: Cluste
         assert read_new_ids(feed, commit_ids[-1]) == commit_ids[3:]
         assert (read_new_ids(namespace_feed, commit_ids[-1]))[1:] == commit_ids
         assert (next(records)).repo == fork.name
-    cluster.start_node(owner)
+    cluster.control_node(repair, owner)

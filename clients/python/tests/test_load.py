@@ -14,7 +14,7 @@ CALL_COUNT, CONCURRENCY = 400, 16
 def create_in_threads(cluster: Cluster, names: list[str], node_id: str) -> list[str]:
     def create_repository(name: str) -> str:
         if name == names[CALL_COUNT // 4]:
-            cluster.kill_node(node_id)
+            cluster.control_node("kill", node_id)
         return client.create_repository(name=name).id
 
     with (
@@ -30,7 +30,7 @@ async def create_in_tasks(cluster: Cluster, names: list[str], node_id: str) -> l
     async def create_repository(name: str) -> str:
         async with semaphore:
             if name == names[CALL_COUNT // 4]:
-                await asyncio.to_thread(cluster.kill_node, node_id)
+                await asyncio.to_thread(cluster.control_node, "kill", node_id)
             return (await client.create_repository(name=name)).id
 
     async with AsyncClient(cluster.urls, cluster.admin_token, retry_timeout=100) as client:
@@ -47,4 +47,4 @@ def test_each_creation_is_applied_once(cluster: Cluster, namespace: str, uses_th
     with Client(cluster.urls, cluster.admin_token) as client:
         assert [item.id for item in client.list_repositories(namespace=namespace)] == created_ids
         assert sorted(record.repo or "" for record in client.list_audit_records(namespace)) == names
-    cluster.start_node(node_id)
+    cluster.control_node("start", node_id)

@@ -58,6 +58,7 @@ class AsyncClient(AsyncOperations):
         headers = {"Authorization": format_authorization(token)}
         self._owns_http_client = http_client is None
         # Each feed occupies a connection, so a limit on their number could block every other call.
+        # More idle connections make httpx's pool slower: see journal/design/python-client.md.
         http_client = http_client or httpx.AsyncClient(limits=httpx.Limits(max_keepalive_connections=20))
         self._transport = AsyncTransport(http_client, URLRotation(base_urls), headers, retry_timeout, idle_timeout)
 

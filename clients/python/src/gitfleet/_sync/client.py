@@ -59,6 +59,7 @@ class Client(Operations):
         headers = {"Authorization": format_authorization(token)}
         self._owns_http_client = http_client is None
         # Each feed occupies a connection, so a limit on their number could block every other call.
+        # More idle connections make httpx's pool slower: see journal/design/python-client.md.
         http_client = http_client or httpx.Client(limits=httpx.Limits(max_keepalive_connections=20))
         self._transport = Transport(http_client, URLRotation(base_urls), headers, retry_timeout, idle_timeout)
 
