@@ -4,12 +4,14 @@
 - **Invariant:** The memory that a checkpoint cannot release, which includes its dirty pages, does not grow with the database.
 - **Cause:** A checkpoint synced only at its end. In samples of `memory.stat`, its workers stayed at the limit with 61 MiB of anonymous memory and 66 MiB of dirty pages.
   Cgroup v1 does not throttle such a writer. It wakes the flusher, and kills the process if no page reaches writeback in time.
-  The nodes shared one disk and ran the same checkpoint, which explains one kill on each.
+  The nodes shared one disk and ran the same checkpoint, which would explain one kill on each.
+  **The kill itself was not reproduced**, even in two shorter runs on a loop device that stalled for 1 to 2 s at a time. The cause is inferred from the samples.
 - **Wrong guess:** that the `DELETE` of [pruning-memory.md](pruning-memory.md) had returned, or that a starved garbage collector let the heap grow. No worker had more than 88 MiB of anonymous memory.
 - **Fix:** Every page goes through `pagemap.File`, which after each 2 MiB waits for the previous writeback and starts the next.
   SQLite therefore writes a copy through the same VFS as appended pages. The change of the page size uses `VACUUM INTO`, because `VACUUM` passes the database through a temporary file of its own.
 - **Other readers and writers:** The stored bytes and the order of the syncs are as before, so backup, repair and upgrades are not affected. A failed writeback fails the checkpoint.
 - **Test:** `TestCheckpoint_boundsItsDirtyBytes`. Its three checkpoints had 3.6, 7.2 and 14.4 MB dirty at once before the fix.
+  In the stress run, the most dirty memory of a worker fell from at least 73 MiB to 5 MiB.
 
 | CPU time of a checkpoint, ms; one run each on busy cores | Before | After |
 | --- | --- | --- |
