@@ -39,6 +39,10 @@ four cores that other work used about half of the time. Three series of 30 saves
 The medians meet the target of 150 ms, and the slowest saves do not. In a trace, the program's start took 20 ms, the walk 40 ms and `git push` 30 to 40 ms.
 Turning off Go's garbage collector gained 7 ms, which did not justify a setting.
 
+`BenchmarkWorkspaceSave` gave means of 140, 109 and 117 ms for the last version, and 546, 292 and 404 ms for the first save.
+With 30,000 more untracked files and 300 branches, one run took 11 s for the first save, which writes a loose object for each file,
+0.4 s for the next, and 4.5 s for a restore.
+
 ## Wrong guesses
 
 - A clean `git status` seemed to prove that a restore loses nothing. It hides files with assume-unchanged or skip-worktree, whatever a
