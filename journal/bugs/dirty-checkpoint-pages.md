@@ -20,4 +20,6 @@
 | New database with 1 MiB of rows | 4.8 | 4.5 |
 | New database with 64 MiB of rows | 90 | 170 |
 
+The last row of that table had [another cause](unchanged-page-size.md).
+
 A timer that starts the writeback, as for spill files, was not built: it bounds the age of dirty pages, and not their number.

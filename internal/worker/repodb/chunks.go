@@ -46,7 +46,7 @@ func (s checksumSeed) getChunkSeed(extent *model.Extent, offset int64) checksumS
 // pass all of it through a temporary file, whose dirty pages have no bound.
 func copyWithChunksPageSize(source pagemap.Content, target *pagemap.File, repo model.RepoID) error {
 	return pagemap.Mount(target, func(targetName, _ string) error {
-		return withMountedDatabase(source, readParameters, repo, false, func(db *database) error {
+		return withMountedDatabase(source, copyParameters, repo, false, func(db *database) error {
 			_, err := db.connection.Exec(fmt.Sprintf("PRAGMA page_size = %d; VACUUM INTO '%s';", chunksPageSize, targetName), nil)
 			return err
 		})

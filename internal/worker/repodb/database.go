@@ -127,6 +127,8 @@ type database struct {
 const (
 	readParameters  = "mode=ro&immutable=1&_mutex=no&_cache_size=-64"
 	writeParameters = "nolock=1&_mutex=no&_journal=OFF&_sync=OFF&_locking=EXCLUSIVE&_cache_size=-256&_secure_delete=FAST"
+	// copyParameters lacks immutable, with which VACUUM INTO silently keeps the page size.
+	copyParameters = "mode=ro&nolock=1&_mutex=no&_cache_size=-256"
 )
 
 // withDatabase runs use on a connection to path.

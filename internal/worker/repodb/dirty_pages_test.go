@@ -1,7 +1,9 @@
 package repodb
 
 import (
+	"encoding/binary"
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,4 +48,8 @@ func TestCheckpoint_boundsItsDirtyBytes(t *testing.T) {
 			require.NoError(t, h.compareVersion(seq))
 		})
 	}
+	content, err := os.ReadFile(GetPath(h.directory, h.repo))
+	require.NoError(t, err)
+	const pageSizeOffset = 16
+	require.EqualValues(t, chunksPageSize, binary.BigEndian.Uint16(content[pageSizeOffset:]))
 }
