@@ -104,6 +104,15 @@ func TestAuditRecordHasTheWholeQueryAndNoToken(t *testing.T) {
 	require.NotContains(t, fmt.Sprint(records), f.AdminToken)
 }
 
+func TestAuditRecordTruncatesALongPath(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 1})
+	path := "/v1/cluster/nodes/" + strings.Repeat("n", 9000) + "/drain"
+	f.requireStatus(404, f.AdminToken, "POST", path, nil)
+	records := f.Nodes[0].ListAuditRecords(model.ClusterAuditLog)
+	require.NotEmpty(t, records)
+	require.Equal(t, path[:8<<10]+"...", records[len(records)-1].Path)
+}
+
 func TestAuditRecordsOfAClusterOperationAreInOrder(t *testing.T) {
 	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 16})
 	const path = "/v1/cluster/nodes/absent/drain"

@@ -67,3 +67,23 @@ func TestUpgrade_logsThePendingAuditRecordsOfTheReleaseAndThenStoresRecords(t *t
 	require.Regexp(t, `msg=audit node=n0 method=POST path=/v1/repos outcome=unknown .*team/pending.* saved_at=`, string(log))
 	require.Equal(t, 1, strings.Count(string(log), "msg=audit node=n0 method=POST path=/v1/repos outcome=applied"))
 }
+
+// Only a read of the records of several shards stores a reservation, so runScenarios cannot check it.
+func TestUpgrade_storesAnAuditReservationOnlyFromVersion5(t *testing.T) {
+	t.Parallel()
+	const reservationFormat = "table R"
+	d := startRelease(t, testcluster.Version4Release, testcluster.Options{ShardCount: 2})
+	d.restartWithExecutable(testcluster.GetExecutable(t), d.listOtherNodes(d.cluster.Nodes[2])...)
+	upgraded := d.cluster.Nodes[0]
+	upgraded.CreateRepository("team/mixed")
+	require.Equal(t, http.StatusServiceUnavailable, upgraded.Send(http.MethodGet, "/v1/namespaces/team/audit", nil).StatusCode)
+	killAfterCheckpoint(d)
+	require.NotContains(t, listStoredFormats(t, d.cluster), reservationFormat)
+
+	restartWithCurrentBinary(d)
+	testcluster.WaitUntil(t, func() error { return upgraded.TryCall(http.MethodGet, "/v1/namespaces/team/audit", nil, nil) })
+	upgraded.CreateRepository("team/upgraded")
+	require.Len(t, upgraded.ListAuditRecords("team"), 1)
+	killAfterCheckpoint(d)
+	require.Contains(t, listStoredFormats(t, d.cluster), reservationFormat)
+}

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -108,12 +109,11 @@ func TestCall_concurrentCallsInBothDirectionsGetTheirOwnResponses(t *testing.T) 
 	prerequisite.SkipIfShort(t)
 	_, client, server := startPair(t)
 	endpoints := []transport.Endpoint{client.Peer(2), server.Peer(1), client.Peer(1), client.Seed(server.Address())}
-	for _, endpoint := range endpoints {
-		waitUntilReachable(t, endpoint) // A call does not wait for a slow handshake.
-	}
 	var group errgroup.Group
 	for caller := range 32 {
 		group.Go(func() error {
+			// The callers dial concurrently in both directions. A call does not wait for a slow handshake.
+			assert.Eventually(t, func() bool { return callEcho(t, endpoints[caller%4]) == nil }, time.Minute, time.Millisecond)
 			for shift := range 22 {
 				expected := bytes.Repeat([]byte{byte(caller)}, 1<<shift-1)
 				response, err := echoMethod.Call(t.Context(), endpoints[caller%4], &model.Segment{Inline: expected})

@@ -49,3 +49,13 @@ func TestCommand_SetVersion_checksTheKeysOfThePreviousRelease(t *testing.T) {
 	require.ErrorContains(t, command.SetVersion(previous), `key "tk"`)
 	require.NoError(t, command.SetVersion(model.SupportedClusterVersion))
 }
+
+// A replica of the previous release would skip these keys, and then store other rows than the leader.
+func TestCommand_SetVersion_refusesTheTimeErrorAndTheAuditKeysAtVersion4(t *testing.T) {
+	for key, command := range map[string]*Command{
+		"te": {TimeError: 1}, "as": {SealAudit: 1}, "ar": {ReserveAudit: 1}, "au": {Audit: new(model.AuditRecord)},
+	} {
+		require.ErrorContains(t, command.SetVersion(model.ClusterVersion4), `key "`+key+`"`)
+		require.NoError(t, command.SetVersion(model.ClusterVersion5))
+	}
+}
