@@ -14,3 +14,4 @@ be missed if it moves twice during one count, which takes two purges and two cop
 because it gives no bound for the forks below it.
 
 `TestPrune_countsAForkThatReleasesItsParentDuringTheCount` holds the prune at a failpoint, and got 0 before the change.
+`TestPrune_countsAForkWhoseTwoAncestorsArePurgedDuringTheCount` is the expected-failure test of the remaining case, and gets 0.

@@ -17,6 +17,7 @@ All of those were lost. n3 called n2 every second, but only the caller of that e
 
 The last step is a timeout, so it is no proof: a node cannot await one that it has never heard of. It fails if the later
 members cannot reach it, or their rounds are slow. So the manual has the operator check the list of nodes first.
+`TestForceRecover_throughANodeWithAnOldMapBansNoUnreachableMember` is the expected-failure test.
 A disk that is banned by this mistake keeps its data. The exact alternative is a list of the survivors in the command, which does not scale to hundreds of nodes.
 
 ## Other faults of the command

@@ -15,6 +15,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -65,27 +66,45 @@ func TestErasure_purgesDeletedForksWhoseNamesWereReused(t *testing.T) {
 	}
 }
 
-// startFixtureWithFailpoint returns a function that calls change while step holds request.
-func startFixtureWithFailpoint(t *testing.T, step failpoint.Name) (f *fixture, runWhileHeld func(request func() error, change func())) {
-	holdPath := filepath.Join(t.TempDir(), string(step))
+// heldStep is a failpoint, and the change that a test makes while it holds a request.
+type heldStep struct {
+	name   failpoint.Name
+	change func()
+}
+
+// startFixtureWithFailpoints returns a function that runs request, and holds it at each of steps in turn.
+func startFixtureWithFailpoints(t *testing.T) (f *fixture, runWhileHeld func(request func() error, steps ...heldStep)) {
+	directory := t.TempDir()
 	f = &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Options{ShardCount: 1, ConfigureNode: func(node *testcluster.Node) {
-		node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+filepath.Dir(holdPath))
+		node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+directory)
 	}})}
 	f.admin = f.newClient(testcluster.Timeout)
-	return f, func(request func() error, change func()) {
-		require.NoError(t, os.WriteFile(holdPath, nil, 0o600))
+	getPath := func(step heldStep) string { return filepath.Join(directory, string(step.name)) }
+	return f, func(request func() error, steps ...heldStep) {
+		require.NoError(t, os.WriteFile(getPath(steps[0]), nil, 0o600))
 		var held errgroup.Group
 		held.Go(request)
-		testcluster.WaitUntil(t, func() error { _, err := os.Stat(holdPath + failpoint.ReachedSuffix); return err })
-		change()
-		require.NoError(t, os.Remove(holdPath))
+		for index, step := range steps {
+			testcluster.WaitUntil(t, func() error { _, err := os.Stat(getPath(step) + failpoint.ReachedSuffix); return err })
+			step.change()
+			if index+1 < len(steps) {
+				require.NoError(t, os.WriteFile(getPath(steps[index+1]), nil, 0o600))
+			}
+			require.NoError(t, os.Remove(getPath(step)))
+		}
 		require.NoError(t, held.Wait())
 	}
 }
 
+// purgeForkAndWaitForRelease purges "fork", the only repository of namespace.
+func (f *fixture) purgeForkAndWaitForRelease(namespace string) {
+	require.NoError(f.t, f.admin.PurgeRepository(f.t.Context(), namespace+"/fork"))
+	f.waitForDiskBytes(0, namespace)
+}
+
 func TestPrune_countsAForkThatReleasesItsParentDuringTheCount(t *testing.T) {
 	t.Parallel()
-	f, runWhileHeld := startFixtureWithFailpoint(t, failpoint.ForkCount)
+	f, runWhileHeld := startFixtureWithFailpoints(t)
 	tree := testcluster.NewWorkTree(t)
 	f.Nodes[0].CreateRepository("team/base")
 	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
@@ -99,17 +118,42 @@ func TestPrune_countsAForkThatReleasesItsParentDuringTheCount(t *testing.T) {
 	runWhileHeld(func() (err error) {
 		result, err = f.admin.CollectGarbage(t.Context(), "team/base", api.GarbageCollectionRequest{Prune: api.PruneNow})
 		return err
-	}, func() {
-		require.NoError(t, f.admin.PurgeRepository(t.Context(), "middle/fork"))
-		f.waitForDiskBytes(0, "middle")
-	})
+	}, heldStep{failpoint.ForkCount, func() { f.purgeForkAndWaitForRelease("middle") }})
 	require.True(t, f.isCommitReadable("team/task", secretCommit))
 	require.Positive(t, result.RetainingForks)
 }
 
+func TestPrune_countsAForkWhoseTwoAncestorsArePurgedDuringTheCount(t *testing.T) {
+	t.Parallel()
+	f, runWhileHeld := startFixtureWithFailpoints(t)
+	tree := testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit := f.pushFile(tree, "team/base", inlineBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "upper/fork"})
+	secretCommit := f.pushFile(tree, "team/base", inlineBytes)
+	f.pushFile(tree, "upper/fork", fileBytes)
+	f.forkRepository("upper/fork", api.ForkRequest{Name: "lower/fork", Commit: secretCommit})
+	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+
+	var result *api.GarbageCollection
+	runWhileHeld(func() (err error) {
+		result, err = f.admin.CollectGarbage(t.Context(), "team/base", api.GarbageCollectionRequest{Prune: api.PruneNow})
+		return err
+	}, heldStep{failpoint.CandidateCount, func() { f.purgeForkAndWaitForRelease("upper") }}, heldStep{failpoint.MovedForkCount, func() {
+		f.pushFile(tree, "lower/fork", fileBytes)
+		f.forkRepository("lower/fork", api.ForkRequest{Name: "team/task", Commit: secretCommit})
+		f.purgeForkAndWaitForRelease("lower")
+	}})
+	require.True(t, f.isCommitReadable("team/task", secretCommit))
+	require.Positive(t, f.pruneNow("team/base").RetainingForks)
+	knownbug.ExpectFailure(t, "a count misses a fork whose two ancestors are purged meanwhile", func(t require.TestingT) {
+		require.Positive(t, result.RetainingForks)
+	})
+}
+
 func TestSearchObjects_omitsARepositoryThatIsPurgedDuringTheSearch(t *testing.T) {
 	t.Parallel()
-	f, runWhileHeld := startFixtureWithFailpoint(t, failpoint.ObjectSearch)
+	f, runWhileHeld := startFixtureWithFailpoints(t)
 	f.Nodes[0].CreateRepository("team/base")
 	commit := f.commitFile("team/base", inlineBytes)
 	f.Nodes[0].CreateRepository("team/purged")
@@ -119,7 +163,7 @@ func TestSearchObjects_omitsARepositoryThatIsPurgedDuringTheSearch(t *testing.T)
 	runWhileHeld(func() (err error) {
 		result, err = f.admin.SearchObjects(t.Context(), "team", []string{commit})
 		return err
-	}, func() { require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/purged")) })
+	}, heldStep{failpoint.ObjectSearch, func() { require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/purged")) }})
 	require.Equal(t, []string{"team/base"}, result.Holders)
 	require.Empty(t, result.Unsearched)
 }

@@ -3,6 +3,7 @@ package operations
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -60,6 +62,35 @@ func TestForceRecover_throughANodeWithAnOldMapKeepsAClusterThatHasALeader(t *tes
 	stale.ForceRecover(lost...)
 	stale.Call(http.MethodGet, "/v1/repos/"+name, nil, nil)
 	later.Call(http.MethodGet, "/v1/repos/"+name, nil, nil)
+}
+
+// As above, but the later member cannot call the node that receives the command.
+func TestForceRecover_throughANodeWithAnOldMapBansNoUnreachableMember(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 2, NodeFlags: []string{"--grace-period=1s"}})
+	lost, stale := slices.Clone(c.Nodes[:2]), c.Nodes[2]
+	stale.Stop()
+	later := c.AddNode()
+	c.WaitUntilBalanced()
+	later.Pause()
+	for _, node := range lost {
+		node.Kill()
+	}
+
+	stale.Start()
+	stale.ForceRecover(lost...)
+	later.Resume()
+	isBanned := false
+	testcluster.WaitUntil(t, func() error {
+		_, err := os.Stat(filepath.Join(later.DataDirectory, "banned"))
+		if isBanned = err == nil; isBanned {
+			return nil
+		}
+		return later.TryCall(http.MethodPost, "/v1/repos", api.CreateRequest{Name: "team/later"}, nil)
+	})
+	knownbug.ExpectFailure(t, "force-recover bans an unreachable member that the serving node does not know", func(t require.TestingT) {
+		require.False(t, isBanned)
+	})
 }
 
 // The shard keeps its leader, but only the former disk of a running node had one of its packs.

@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 )
 
 const year = 365 * 24 * time.Hour
@@ -125,6 +126,25 @@ func TestTermClock_samplesAgainAfterSuspension(t *testing.T) {
 	now, err = termClock.ReadTime(t.Context(), clocks[0], 2)
 	require.NoError(t, err)
 	require.Greater(t, now.Latest, minLatest)
+}
+
+// A gateway judges the expiry of a token by this time, and samples only in the background.
+func TestClock_ReadTime_includesASuspension(t *testing.T) {
+	t.Parallel()
+	clocks := startClocks(t, 3, 3)
+	sampleBounds(t, clocks[0])
+	expiresAt := time.Now().Add(time.Hour).UnixMilli()
+	for _, running := range clocks[1:] {
+		running.SimulateStep(24 * time.Hour)
+	}
+	now, err := clocks[0].ReadTime(t.Context())
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "a resumed machine accepts an expired token until its next sample", func(t require.TestingT) {
+		require.Greater(t, now.Latest, expiresAt)
+	})
+	now, err = clocks[0].SampleTime(t.Context())
+	require.NoError(t, err)
+	require.Greater(t, now.Latest, expiresAt)
 }
 
 func TestEstimateOffset_containsTheTrueTimeWithOneWrongNode(t *testing.T) {

@@ -73,6 +73,7 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 	} else {
 		call.Collected = allVersions // An older node cannot check a candidate, so each one counts.
 	}
+	failpoint.WaitIfHeld(failpoint.CandidateCount)
 	// The candidates are not named, although an older node returns their names.
 	walk.result = new(shardapi.CollectResponse)
 	result.RetainingForkCount = count + walk.visitWithMovedForks(ctx, call, append(children, walk.otherChildren...))
@@ -94,6 +95,7 @@ func (w *forkWalk) visitWithMovedForks(ctx context.Context, call retainingCall, 
 	for _, response := range w.sendCalls(ctx, call, visitedByShard) {
 		children = append(children, response.Children...)
 	}
+	failpoint.WaitIfHeld(failpoint.MovedForkCount)
 	return count + w.visitDescendants(ctx, call, children)
 }
 

@@ -35,6 +35,12 @@ const ObjectSearch Name = "object-search"
 // ForkCount is reached when a prune has listed the forks of its repository and has visited none.
 const ForkCount Name = "fork-count"
 
+// CandidateCount is reached when a prune has visited the forks that pin a collected version, and no other.
+const CandidateCount Name = "candidate-count"
+
+// MovedForkCount is reached when a prune has listed the children of the visited forks again, and has not visited the new ones.
+const MovedForkCount Name = "moved-fork-count"
+
 // CatalogWrite is reached when a checkpoint has written databases and has not written the catalog.
 const CatalogWrite Name = "catalog-write"
 
