@@ -428,6 +428,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A merging pull delayed all pushes by 1.3 s for each repetitive file](bugs/trial-merge-many-repetitive-files.md)
 - [A truncated error body was a final error without a code](bugs/truncated-error-body.md)
 - [A checkpoint delayed the exit after SIGTERM](bugs/uncancellable-checkpoint.md)
+- [A database with rows kept its pages of 2 KiB](bugs/unchanged-page-size.md)
 - [One uncommitted entry retained a node's whole log](bugs/uncommitted-tail-retains-log.md)
 - [Leads that have no reproduction yet](bugs/unconfirmed-leads.md)
 - [A go-git fetch into a shallow clone lacked the objects of a revert](bugs/undeclared-shallow-client.md)
