@@ -1,9 +1,9 @@
 // Package workspace saves the branches, HEAD, index and working tree of a clone as a commit under refs/workspaces/ of
 // its origin, and restores them. It runs on the client and uses the installed git, 2.31 or later.
 //
-// The working tree is stored byte for byte, without line ending conversion or filters, since those cannot always be
-// reversed. For that the package keeps a private Git directory inside the clone's. It shares the clone's objects, has
-// attributes that disable every conversion, and has an index that caches the ids of the working tree's files.
+// The working tree is stored byte for byte, since line ending conversion cannot always be reversed. For that the
+// package keeps a private Git directory inside the clone's. It shares the clone's objects, has attributes that disable
+// every conversion, and has an index that caches the ids of the working tree's files. filters.go has the exception.
 //
 // docs/formats.md describes the stored commit.
 package workspace
@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -48,6 +49,8 @@ type clone struct {
 	// ref is the full name of the workspace's ref in origin.
 	ref  string
 	lock *os.File
+	// getConfiguration reads the configuration once.
+	getConfiguration func() (configuration, error)
 }
 
 // openClone opens the clone that contains options.Directory. The caller must call close.
@@ -80,6 +83,7 @@ func openClone(ctx context.Context, options Options) (*clone, error) {
 		"GIT_NO_REPLACE_OBJECTS=1", "GIT_OPTIONAL_LOCKS=0")
 	c.git = git.withVariables("GIT_DIR="+c.gitDirectory, "GIT_INDEX_FILE="+c.indexPath)
 	c.privateGit = git.withSettings(privateSettings...).withVariables("GIT_DIR=" + c.privateDirectory)
+	c.getConfiguration = sync.OnceValues(c.readConfiguration)
 	if err := c.preparePrivateDirectory(lines[5]); err != nil {
 		c.close()
 		return nil, fmt.Errorf("prepare %s: %w", c.privateDirectory, err)
@@ -120,8 +124,36 @@ func (c *clone) preparePrivateDirectory(objectFormat string) (err error) {
 			err = errors.Join(err, os.WriteFile(path, []byte(content), 0o666))
 		}
 	}
-	return errors.Join(err, os.RemoveAll(filepath.Join(c.privateDirectory, "index.lock")),
+	return errors.Join(err, c.removeStaleIndexLock(), os.RemoveAll(filepath.Join(c.privateDirectory, "index.lock")),
 		os.RemoveAll(c.temporaryDirectory), os.Mkdir(c.temporaryDirectory, 0o777))
+}
+
+// getNewIndexPath returns the temporary file in which a restore builds the index.
+func (c *clone) getNewIndexPath() string { return filepath.Join(c.temporaryDirectory, "new-index") }
+
+// removeStaleIndexLock removes the lock of the clone's index if a killed restore left it. Only such a lock is a hard
+// link to the new index.
+func (c *clone) removeStaleIndexLock() error {
+	lockPath := c.indexPath + ".lock"
+	lock, lockErr := os.Lstat(lockPath)
+	if index, err := os.Lstat(c.getNewIndexPath()); err == nil && lockErr == nil && os.SameFile(lock, index) {
+		return os.Remove(lockPath)
+	}
+	return nil
+}
+
+// findGitDirectory returns the path of the clone's Git directory within the working tree, such as ".git", or "" if
+// it is outside. GIT_DIR or git init --separate-git-dir can give it any name.
+func (c *clone) findGitDirectory() string {
+	if name, err := filepath.Rel(c.root, c.commonDirectory); err == nil && filepath.IsLocal(name) {
+		return name
+	}
+	return ""
+}
+
+// isWithin reports whether the path name is directory or below it.
+func isWithin(name, directory string) bool {
+	return name == directory || strings.HasPrefix(name, directory+"/")
 }
 
 func (c *clone) close() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -15,6 +16,23 @@ func parseIndexEntry(text string) (entry indexEntry) {
 	entry.mode, text, _ = strings.Cut(text, " ")
 	entry.id, entry.stage, _ = strings.Cut(text, " ")
 	return entry
+}
+
+func listPaths(entries []indexEntry) (paths []string) {
+	for _, entry := range entries {
+		paths = append(paths, entry.path)
+	}
+	return paths
+}
+
+// setIndexEntries adds entries to the index, in place of those with conflicting paths.
+func (g gitRunner) setIndexEntries(entries []indexEntry) error {
+	var records []string
+	for _, entry := range entries {
+		records = append(records, entry.mode+" "+entry.id+" "+entry.stage+"\t"+entry.path)
+	}
+	_, err := g.withInput(joinRecords(records, "\x00")).run("update-index", "-z", "--index-info")
+	return err
 }
 
 // indexCopy is a temporary copy of the clone's index, which commands may change.
@@ -60,6 +78,17 @@ func (c *clone) copyIndex() (*indexCopy, error) {
 	return index, err
 }
 
+// clearFlags removes the flags that make git ignore changes from the entries in files.
+func (index *indexCopy) clearFlags(files map[string]bool) error {
+	for _, kind := range []string{kindSkipWorktree, kindAssumeUnchanged} {
+		paths := slices.DeleteFunc(slices.Clone(index.details[kind]), func(name string) bool { return !files[name] })
+		if _, err := index.git.updateIndex(paths, "--no-"+kind); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // writeTree returns the tree of the ordinary entries, and adds the intent-to-add entries to index.details.
 func (index *indexCopy) writeTree() (string, error) {
 	var conflictPaths []string
@@ -83,7 +112,7 @@ func (index *indexCopy) writeTree() (string, error) {
 
 // buildIndex writes the saved index to a temporary file, and returns its path.
 func (c *clone) buildIndex(indexCommit string, d details) (string, error) {
-	path := filepath.Join(c.temporaryDirectory, "new-index")
+	path := c.getNewIndexPath()
 	git := c.git.withVariables("GIT_INDEX_FILE=" + path)
 	if _, err := git.run("read-tree", indexCommit); err != nil {
 		return "", err

@@ -24,6 +24,8 @@ type listing struct {
 type lister struct {
 	*clone
 	listing
+	// gitDirectoryName is the result of findGitDirectory.
+	gitDirectoryName string
 	// trackedModes maps the paths in the index to their modes. isTrackedDirectory has their parents.
 	trackedModes       map[string]string
 	isTrackedDirectory map[string]bool
@@ -38,6 +40,7 @@ func (c *clone) listWorkingTree(entries []indexEntry) (listing, error) {
 		clone: c, listing: listing{files: make(map[string]bool, len(entries)), details: details{}},
 		trackedModes: make(map[string]string, len(entries)), isTrackedDirectory: map[string]bool{},
 		pendingDirectories: []string{"."}, untrackedTypes: map[string]fs.FileMode{},
+		gitDirectoryName: c.findGitDirectory(),
 	}
 	for _, entry := range entries {
 		l.trackedModes[entry.path] = entry.mode
@@ -114,6 +117,9 @@ func (l *lister) addDirectory(directory string, entries []fs.DirEntry) {
 	l.directories = append(l.directories, directory)
 	for _, entry := range entries {
 		name := path.Join(directory, entry.Name())
+		if name == l.gitDirectoryName {
+			continue
+		}
 		isTracked := l.trackedModes[name] != ""
 		if entry.IsDir() {
 			isTracked = l.isTrackedDirectory[name] || l.trackedModes[name] == gitlinkMode

@@ -18,7 +18,11 @@ type localRefs struct {
 
 func (c *clone) readRefs() (*localRefs, error) {
 	output, warnings, err := c.git.runWithWarnings("for-each-ref", "--format=%(refname)%00%(objectname)%00%(HEAD)%00"+
-		"%(symref)%00%(upstream:remotename)%00%(upstream:remoteref)%00%(worktreepath)%00")
+		"%(symref)%00%(worktreepath)%00")
+	if err != nil {
+		return nil, err
+	}
+	values, err := c.getConfiguration()
 	if err != nil {
 		return nil, err
 	}
@@ -26,18 +30,14 @@ func (c *clone) readRefs() (*localRefs, error) {
 	refs.branches = map[string]branch{}
 	for _, record := range splitRecords(output, "\x00\n") {
 		fields := strings.Split(record, "\x00")
-		name, id, isHead, target, remote, worktree := fields[0], fields[1], fields[2] == "*", fields[3], fields[4], fields[6]
+		name, id, isHead, target, worktree := fields[0], fields[1], fields[2] == "*", fields[3], fields[4]
 		if !strings.HasPrefix(name, branchPrefix) {
 			if !strings.HasPrefix(name, "refs/remotes/") {
 				refs.otherIDs[name] = id
 			}
 			continue
 		}
-		if remote == "origin" {
-			refs.branches[name] = branch{id: id, upstream: fields[5]}
-		} else {
-			refs.branches[name] = branch{id: id}
-		}
+		refs.branches[name] = branch{id: id, upstream: values.getUpstream(name)}
 		if target != "" {
 			refs.omissions = append(refs.omissions, fmt.Sprintf("the link from %q to %q; both are branches", name, target))
 		}
@@ -92,14 +92,33 @@ func (c *clone) writeRefs(current *localRefs, saved manifest) (err error) {
 	} else {
 		_, err = c.git.run("symbolic-ref", "-m", reflogMessage, "HEAD", saved.head)
 	}
+	if err != nil {
+		return err
+	}
+	return c.writeUpstreams(saved)
+}
+
+// writeUpstreams gives the saved branches their upstreams in origin, and removes those that they did not have.
+func (c *clone) writeUpstreams(saved manifest) error {
+	values, err := c.getConfiguration()
+	if err != nil {
+		return err
+	}
 	for name, branch := range saved.branches {
-		if err != nil || branch.upstream == "" || branch.upstream == current.branches[name].upstream {
+		if branch.upstream == values.getUpstream(name) {
 			continue
 		}
-		section := "branch." + strings.TrimPrefix(name, branchPrefix)
-		if _, err = c.git.run("config", "--replace-all", section+".remote", "origin"); err == nil {
-			_, err = c.git.run("config", "--replace-all", section+".merge", branch.upstream)
+		section := getBranchSection(name)
+		for _, setting := range [][2]string{{section + ".remote", "origin"}, {section + ".merge", branch.upstream}} {
+			arguments := []string{"config", "--replace-all", setting[0], setting[1]}
+			if branch.upstream == "" {
+				arguments = []string{"config", "--unset-all", setting[0]}
+			}
+			// Exit code 5 means that the key is in another file than the clone's own.
+			if _, err := c.git.run(arguments...); err != nil && !hasExitCode(err, 5) {
+				return err
+			}
 		}
 	}
-	return err
+	return nil
 }

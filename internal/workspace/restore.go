@@ -41,6 +41,9 @@ func Restore(ctx context.Context, options Options, force bool) (*Result, error) 
 	if err := r.refs.checkOtherWorktrees(r.saved); err != nil {
 		return nil, err
 	}
+	if err := r.checkGitDirectory(); err != nil {
+		return nil, err
+	}
 	if !force {
 		for _, check := range []func() error{
 			r.checkOperations, r.checkStatus, r.checkCommits, r.checkUnscannedFiles, r.checkFilteredFiles,
@@ -84,6 +87,21 @@ func (r *restoration) readCurrentState() (err error) {
 	return err
 }
 
+// checkGitDirectory refuses to write into the clone's Git directory or to replace it. Git protects only the name .git.
+func (r *restoration) checkGitDirectory() error {
+	gitDirectory := r.findGitDirectory()
+	if gitDirectory == "" {
+		return nil
+	}
+	files, err := r.privateGit.listRecords("ls-tree", "-r", "-z", "--name-only", r.commit)
+	for i, name := range slices.Concat(files, r.savedDetails[kindDirectory]) {
+		if name = filepath.Clean(name); isWithin(name, gitDirectory) || i < len(files) && isWithin(gitDirectory, name) {
+			return fmt.Errorf("the saved path %q conflicts with the Git directory %q of this clone", name, gitDirectory)
+		}
+	}
+	return err
+}
+
 func (r *restoration) checkOperations() error {
 	if len(r.operations) > 0 {
 		return fmt.Errorf("%w: a %s is in progress", ErrLocalWork, r.operations[0].name)
@@ -93,19 +111,17 @@ func (r *restoration) checkOperations() error {
 
 // checkStatus refuses staged, unstaged and untracked changes, including those that a flag in the index hides.
 func (r *restoration) checkStatus() error {
-	for _, kind := range []string{kindSkipWorktree, kindAssumeUnchanged} {
-		paths := slices.DeleteFunc(r.index.details[kind], func(name string) bool { return !r.files.files[name] })
-		if _, err := r.index.git.updateIndex(paths, "--no-"+kind); err != nil {
-			return err
-		}
+	if err := r.index.clearFlags(r.files.files); err != nil {
+		return err
 	}
+	gitDirectory := r.findGitDirectory()
 	records, err := r.index.git.listRecords("status", "--porcelain", "-z", "--no-renames", "--untracked-files=all",
 		"--ignore-submodules=dirty")
 	var paths []string
 	for _, record := range records {
 		// A restore changes neither a nested repository, which ends with a slash, nor a submodule's checkout.
 		state, name := record[:2], record[3:]
-		if !strings.HasSuffix(name, "/") && (state != " M" || r.files.files[name]) {
+		if !strings.HasSuffix(name, "/") && !isWithin(name, gitDirectory) && (state != " M" || r.files.files[name]) {
 			paths = append(paths, name)
 		}
 	}
@@ -226,6 +242,9 @@ func (r *restoration) apply() error {
 		return fmt.Errorf("lock the index, which another git process may be using: %w", err)
 	}
 	if err = r.checkOut(r.files, r.commit, r.savedDetails[kindDirectory]); err == nil {
+		err = r.applySmudgeFilters()
+	}
+	if err == nil {
 		err = r.writeRefs(r.refs, r.saved)
 	}
 	if err == nil {

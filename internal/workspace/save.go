@@ -74,6 +74,10 @@ func Save(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 
+	if err := c.applyCleanFilters(files, index); err != nil {
+		return nil, err
+	}
+
 	d := index.details
 	d.add(kindDirectory, files.details[kindDirectory]...)
 	d.add(kindOmitted, slices.Concat(omissions, files.details[kindOmitted])...)

@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path"
@@ -122,8 +123,21 @@ func (c *clone) checkOut(current *workingTree, commit string, directories []stri
 			name = path.Dir(name)
 		}
 	}
-	if _, err := c.privateGit.run("read-tree", "--reset", "-u", commit); err != nil {
+	_, warnings, err := c.privateGit.runWithWarnings("read-tree", "--reset", "-u", commit)
+	if err != nil {
 		return err
+	}
+	// Git only warns if it cannot delete a file, for example in a read-only directory.
+	if len(warnings) > 0 {
+		deleted, err := c.privateGit.listChanges("diff-tree", "--diff-filter=D", current.tree, commit)
+		if err != nil {
+			return err
+		}
+		for _, change := range deleted {
+			if found, _ := c.findNonDirectory(change.path); found == change.path {
+				return fmt.Errorf("%q was not deleted: %s", change.path, strings.Join(warnings, "; "))
+			}
+		}
 	}
 	for _, name := range directories {
 		found, err := c.findNonDirectory(name)

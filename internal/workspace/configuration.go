@@ -1,0 +1,42 @@
+package workspace
+
+import "strings"
+
+// configuration maps the keys of the clone's Git configuration to their last values.
+type configuration map[string]string
+
+func (c *clone) readConfiguration() (configuration, error) {
+	records, err := c.git.listRecords("config", "-z", "--list")
+	values := configuration{}
+	for _, record := range records {
+		key, value, _ := strings.Cut(record, "\n")
+		values[key] = value
+	}
+	return values, err
+}
+
+func getBranchSection(ref string) string { return "branch." + strings.TrimPrefix(ref, branchPrefix) }
+
+// getUpstream returns the ref of origin that a branch tracks, or "". git for-each-ref would omit the upstreams that
+// have no remote-tracking branch, as in a clone with --depth.
+func (values configuration) getUpstream(ref string) string {
+	section := getBranchSection(ref)
+	if values[section+".remote"] != "origin" {
+		return ""
+	}
+	return values[section+".merge"]
+}
+
+// listFilters returns the names of the filters that have a clean command, except Git LFS.
+func (values configuration) listFilters() map[string]bool {
+	names := map[string]bool{}
+	for key, command := range values {
+		rest, isFilter := strings.CutPrefix(key, "filter.")
+		for _, suffix := range []string{".clean", ".process"} {
+			if name, isClean := strings.CutSuffix(rest, suffix); isFilter && isClean && command != "" && name != "lfs" {
+				names[name] = true
+			}
+		}
+	}
+	return names
+}
