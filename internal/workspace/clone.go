@@ -124,7 +124,7 @@ func (c *clone) preparePrivateDirectory(objectFormat string) (err error) {
 			err = errors.Join(err, os.WriteFile(path, []byte(content), 0o666))
 		}
 	}
-	return errors.Join(err, c.removeStaleIndexLock(), os.RemoveAll(filepath.Join(c.privateDirectory, "index.lock")),
+	return errors.Join(err, c.removeStaleIndexLock(),
 		os.RemoveAll(c.temporaryDirectory), os.Mkdir(c.temporaryDirectory, 0o777))
 }
 

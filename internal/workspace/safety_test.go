@@ -133,3 +133,16 @@ func TestSave_succeedsIfOnlyThePushResponseIsLost(t *testing.T) {
 	saved := source.save()
 	require.Equal(t, saved.Commit+"\n"+source.run("git rev-parse HEAD"), origin.run("git rev-list -2 --first-parent "+saved.Ref))
 }
+
+func TestSave_scansAgainIfGitCrashesOnAChangingFile(t *testing.T) {
+	origin := newOrigin(t, t.TempDir(), "sha1")
+	source, target := origin.clone(""), origin.clone("")
+	source.save()
+	source.run("echo x > a")
+	// Git maps a large file into memory. If the file shrinks, git gets SIGBUS and leaves its lock. That happens twice.
+	wrapGit(t, `case "$*" in *" update-index "*) if ! test -e .git/second; then
+		if test -e .git/first; then touch .git/second; fi
+		touch .git/first "$GIT_DIR/index.lock"; exit 135; fi; esac`)
+	source.save()
+	target.requireRestore(source, false)
+}

@@ -111,8 +111,12 @@ func (c *clone) appendCommit(tree string, m manifest, previous string) (string, 
 		if tip == commit { // Only the response was lost.
 			return commit, nil
 		}
-		if err != nil || tip == previous || attempt == maxPushAttempts {
+		if err != nil || tip == previous {
 			return "", fmt.Errorf("push %s to origin: %w", c.ref, pushErr)
+		}
+		if attempt == maxPushAttempts {
+			return "", fmt.Errorf("other clones saved to %s during each of %d attempts: "+
+				"repeat the save, or give each clone its own workspace name", c.ref, attempt)
 		}
 		previous = tip
 	}

@@ -20,8 +20,23 @@ type workingTree struct {
 	tree string
 }
 
+// maxScanAttempts bounds the repetitions of a scan. Git fails or crashes if a file changes while it is being hashed.
+const maxScanAttempts = 4
+
 // scanWorkingTree hashes the files that changed since the last scan. It calls getIndex concurrently with other work.
 func (c *clone) scanWorkingTree(getIndex func() (*indexCopy, error)) (*workingTree, error) {
+	for attempt := 1; ; attempt++ {
+		w, err := c.tryScan(getIndex)
+		if err == nil || attempt == maxScanAttempts || c.git.ctx.Err() != nil {
+			return w, err
+		}
+	}
+}
+
+func (c *clone) tryScan(getIndex func() (*indexCopy, error)) (*workingTree, error) {
+	if err := c.removePrivateFile("index.lock"); err != nil { // A git process that was killed or crashed leaves it.
+		return nil, err
+	}
 	w := &workingTree{}
 	var cachedPaths []string
 	var cacheErr error
@@ -38,11 +53,15 @@ func (c *clone) scanWorkingTree(getIndex func() (*indexCopy, error)) (*workingTr
 	if cacheErr != nil {
 		// The private index is only a cache. It may be damaged, name objects that git gc has pruned, or have a path
 		// that is now behind a symbolic link.
-		if err := os.RemoveAll(filepath.Join(c.privateDirectory, "index")); err != nil {
+		if err := errors.Join(c.removePrivateFile("index"), c.removePrivateFile("index.lock")); err != nil {
 			return nil, err
 		}
 	}
 	return w, c.addAndRemoveFiles(w, cachedPaths)
+}
+
+func (c *clone) removePrivateFile(name string) error {
+	return os.RemoveAll(filepath.Join(c.privateDirectory, name))
 }
 
 // refreshPrivateIndex hashes the changed files of the private index, and returns its tree and paths.

@@ -1,5 +1,7 @@
 # A saved workspace is one commit with unfiltered files
 
+Superseded by [a later fix](../bugs/workspace-filters-and-interruptions.md) in its choice about filters.
+
 ## Problem
 
 Sandboxes die with uncommitted work. A shell script that pushed `git add -A` from a copy of the index lost the other branches,
