@@ -448,5 +448,6 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Two deadlines ended by the later of two clocks](bugs/upper-bound-ends-deadlines.md)
 - [Git with `http.userAgent` resent a push through the shipped haproxy](bugs/user-agent-resends-push.md)
 - [A directory with 300,000 subdirectories could not be cloned](bugs/wide-directory.md)
+- [Workspaces uploaded decrypted files, and failed after interruptions](bugs/workspace-filters-and-interruptions.md)
 - [A write token multiplies its quota by forking](bugs/write-token-multiplies-quota.md)
 - [A fork acknowledged a push on a version that a forced recovery had dropped](bugs/writes-on-a-lost-layer.md)
