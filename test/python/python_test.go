@@ -2,6 +2,7 @@
 package python
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -31,7 +32,10 @@ func newPythonCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	for _, directory := range []string{"api", projectDirectory} {
 		require.NoError(t, os.CopyFS(filepath.Join(rootDirectory, directory), os.DirFS("../../"+directory)))
 	}
-	command := exec.CommandContext(t.Context(), program, arguments...)
+	// A reader that has missed an event waits forever.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
+	t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, program, arguments...)
 	command.Dir = filepath.Join(rootDirectory, projectDirectory)
 	command.Env = append(os.Environ(), "no_proxy=*")
 	return command
