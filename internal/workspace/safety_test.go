@@ -4,6 +4,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -145,4 +147,25 @@ func TestSave_scansAgainIfGitCrashesOnAChangingFile(t *testing.T) {
 		touch .git/first "$GIT_DIR/index.lock"; exit 135; fi; esac`)
 	source.save()
 	target.requireRestore(source, false)
+}
+
+func TestSave_storesAFileThatIsBeingOverwritten(t *testing.T) {
+	origin := startTest(t)
+	source := origin.clone("")
+	source.run("head -c 2000000 /dev/urandom > database")
+	file, err := os.OpenFile(filepath.Join(source.directory, "database"), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for counter := 0; ; counter++ {
+			if _, err := file.WriteAt([]byte(strconv.Itoa(counter)), 1_900_000); err != nil { // The file is closed.
+				return
+			}
+		}
+	})
+	result, err := Save(t.Context(), source.getOptions())
+	require.NoError(t, file.Close())
+	writer.Wait()
+	require.NoError(t, err)
+	require.Equal(t, "2000000", origin.run("git cat-file -s "+result.Ref+":database"))
 }

@@ -25,11 +25,15 @@ const maxScanAttempts = 4
 
 // scanWorkingTree hashes the files that changed since the last scan. It calls getIndex concurrently with other work.
 func (c *clone) scanWorkingTree(getIndex func() (*indexCopy, error)) (*workingTree, error) {
+	scanner := *c
 	for attempt := 1; ; attempt++ {
-		w, err := c.tryScan(getIndex)
+		w, err := scanner.tryScan(getIndex)
 		if err == nil || attempt == maxScanAttempts || c.git.ctx.Err() != nil {
 			return w, err
 		}
+		// Git reads a file above 32 KiB twice and requires equal content, unless the file exceeds this threshold. Then
+		// it reads the file once, but writes a pack, which is too costly for every save.
+		scanner.privateGit = c.privateGit.withSettings("core.bigFileThreshold=32k")
 	}
 }
 

@@ -29,3 +29,4 @@ the encrypted files on unchanged. The scan still writes the unfiltered content a
 | A file in a read-only directory | `git read-tree` only warned, and the restore succeeded | After a warning, the restore checks the deletions |
 | A clone with `--depth` | `git for-each-ref` omitted the upstreams of new branches | Upstreams come from the configuration. A restore also removes them |
 | A file of 900 kB that is rewritten every 0.3 s | Git crashed and left the private index locked. 6 of 30 saves failed | The scan removes the lock and is repeated |
+| The same load with a file that is overwritten in place, on busy cores | Repetition alone still failed 1 of 30 saves, because git reads a file twice | The repetitions stream large files with `core.bigFileThreshold` |
