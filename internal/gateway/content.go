@@ -94,16 +94,22 @@ func (s *Server) exchangeContent(c *call, target shardapi.Target, requestURI str
 			return nil, markInvalid(err)
 		}
 	}
-	response, err := s.backend.RequestContent(c.ctx, target.AsAuxiliary(), requestURI, body.Bytes())
-	if err != nil {
-		return nil, err
+	// The router repeats a request only until its response begins. A content handler changes nothing.
+	const maxAttempts = 3
+	for attempt := 1; ; attempt++ {
+		response, err := s.backend.RequestContent(c.ctx, target.AsAuxiliary(), requestURI, body.Bytes())
+		if err != nil {
+			return nil, err
+		}
+		output, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		if err == nil {
+			return output, nil
+		}
+		if attempt == maxAttempts {
+			return nil, newInterruptedError(err)
+		}
 	}
-	defer response.Body.Close()
-	output, err := io.ReadAll(response.Body)
-	if err != nil {
-		return nil, newInterruptedError(err)
-	}
-	return output, nil
 }
 
 // readContent is exchangeContent for a JSON response.

@@ -152,7 +152,10 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if url := request.URL; strings.HasPrefix(url.Path, "/v1/") {
-		url.Path, url.RawPath = strings.TrimRight(url.Path, "/"), strings.TrimRight(url.RawPath, "/")
+		// An escaped slash is part of a name, and must not be removed from it.
+		for strings.HasSuffix(url.EscapedPath(), "/") {
+			url.Path, url.RawPath = strings.TrimSuffix(url.Path, "/"), strings.TrimSuffix(url.RawPath, "/")
+		}
 	}
 	s.mux.ServeHTTP(writer, request)
 }

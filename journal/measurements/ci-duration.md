@@ -15,3 +15,11 @@
   Nor do more clusters run at once, because they share one disk.
 - **Check:** With stub commands, a failure of each of the 16 commands made the script fail.
 - **Result:** A full run on b767599 took 34 minutes with a warm build cache, on cores that it shared with other tests.
+
+## Three packages at a time
+
+- **Problem:** 34 minutes left no room for new tests. With `-p 1`, most cores idled while one package waited for real timeouts.
+- **Evidence against the earlier rejection:** Five packages at once, at a load of 40 on 32 cores, had no failure that came from timing.
+- **Change:** `test/run` gives each package 12 cores, so three run at once on 32 cores and one on 2. The packages with clusters start first.
+  The special list of CPU-bound packages is gone. Every test still runs, with the same limits, seeds and `-parallel`.
+- **Result:** A full run on 78223e7 took 18 minutes with a partly warm build cache, while other tests kept the load between 30 and 70.

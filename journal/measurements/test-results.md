@@ -338,3 +338,37 @@ Nine more bugs, in the replication core's rules for lost voters, are patches in 
 Seeds 1 to 100,000 show no violation. They contain 7.6 million pushes, 2.6 million crashes, 938,000 snapshots,
 303,000 demotions, 892,000 promotions, 427,000 losses of durable data, 67,000 lost machines, 114,000 mistaken
 removals and 2.9 million relayed batches. They take 80 CPU minutes on a busy AMD EPYC guest with `GOGC=800`.
+
+## Summary of the runs up to 06eae7c
+
+[These runs](test-results.md) passed the checks above. So did runs of 5c1499f's predecessors, which
+nevertheless lost acknowledged writes in races that the workload does not exercise. [Known issues](../../docs/known-issues.md) lists the bugs that remain.
+
+| Commit | Run | Faults | Size |
+|---|---|---|---|
+| fffb84b | The harness, two seeds | All 56 kinds | 295,529 operations |
+| f22d585 | The harness, one seed | 28 kinds | 78,975 operations |
+| f22d585 | Two seeds with `--actors-per-worker=1` | All 56 kinds | 381,111 operations |
+| d36c303 | The harness, seed 4101 | All 56 kinds | 542,796 operations |
+| 0751a39 | Seed 5101 with one actor for each worker | All 56 kinds | 500,815 operations |
+| d36c303 | The simulation | | 5,000 histories |
+| 67738af, 10c682f, 5584b0a | `faultload` on five separate 2-core virtual machines, before 5c1499f | 27 power losses of all machines, 9 of two and 14 of one; emptied and slow disks, partitions and pauses | 677,065 operations |
+
+The operations include the refusals of `overload`. Those power losses drop unsynced file data, but tear no 4 KiB block, and rarely lose a directory entry.
+
+A run of the other 28 kinds on f22d585 **failed**. Under `overload`, 1,721 pushes lost their connection instead of getting 429, and the search for a
+linearization of that repository timed out. [The cause](../bugs/evicted-connections.md) of the lost connections is fixed.
+Seed 4101 with 56 faults on 1fc7e55 **failed** too: of 475,290 operations, one applied push got 429. That is [fixed](../bugs/evicted-push-copy.md).
+Seed 4101 on b767599 **failed** on eight shared cores: pushes of `overload` reached the timeout of their client, and the search for one repository timed out.
+The rest of its 1,362,007 operations had no violation, and `overload` [passes on idle cores](test-results.md#the-check-on-b767599).
+
+An earlier version once left a 16 KB database of an expired fork on one replica. [One such race](../bugs/released-database-copy.md) is fixed,
+but it is not confirmed as the cause.
+
+## After the redesigns of cluster version 5
+
+| Commit | Run | Result |
+|---|---|---|
+| baddac7 | The harness, seed 4101, 59 faults, on 12 shared cores | Passed, with 554,137 operations |
+| 861bb29, 7ac0521 | 11 histories of an independent recorder, about 510,000 operations | No lost write or wrong answer. One commit [got 503](../bugs/interrupted-content-read.md) while workers were killed. The search for a linearization of one repository did not end, so that history is undecided |
+| 4bf5cf6 and later | The default schedule | Failed in `sole-pack-holder` several times: first because a forced removal now awaits every member, and then for an [unstored removal](../bugs/removal-unknown-after-outage.md) |

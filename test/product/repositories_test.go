@@ -75,6 +75,7 @@ func TestInvalidRequestGetsClearErrorAndChangesNothing(t *testing.T) {
 		{"POST /v1/tokens", `{"repo": "team/app"}`, 400, `expected "read", "push" or "write"`},
 		{"DELETE /v1/tokens/self", ``, 400, "cannot be revoked"},
 		{"PUT /v1/repos/team/app", ``, 405, "GET, PATCH, DELETE"},
+		{"DELETE /v1/repos/team/app%2F", ``, 400, "team/app/"},
 		{"GET /v1/repo", ``, 404, "openapi.yaml"},
 		{"GET /v1/repos?limit=0", ``, 400, "1 to 1000"},
 		{"GET /v1/repos/team/app/tree?branch=main", ``, 400, `unknown query parameter "branch"`},
