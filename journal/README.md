@@ -204,6 +204,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An empty field lifted a restriction](bugs/empty-restrictions.md)
 - [Stopping a dropped history with the map's epoch record: undone](bugs/epoch-record-admits-stale-disk.md)
 - [The erasure procedure failed in a busy namespace](bugs/erasure-procedure-gaps.md)
+- [An escaped slash at the end of a name selected another repository](bugs/escaped-trailing-slash.md)
 - [At the connection limit, requests lost their connection instead of getting 429](bugs/evicted-connections.md)
 - [The copy of an applied push got 429 at the connection limit](bugs/evicted-push-copy.md)
 - [Feeds, renames and conflicts merged names that are not UTF-8](bugs/exact-names-in-responses.md)
@@ -261,6 +262,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A purge of the parent ended the retention in its fork](bugs/inherited-garbage-retention.md)
 - [A repeated `init` called a node a member of cluster ""](bugs/init-during-activation.md)
 - [`init` reported success on a serving cluster](bugs/init-on-serving-cluster.md)
+- [A REST commit got 503 when one worker was killed](bugs/interrupted-content-read.md)
 - [An interrupted snapshot destroyed the replica's own versions](bugs/interrupted-snapshots.md)
 - [JGit resends a push whose response was lost](bugs/jgit-resends-push.md)
 - [JGit gets an unknown outcome for an exceeded quota](bugs/jgit-unknown-rejection.md)
