@@ -371,4 +371,6 @@ but it is not confirmed as the cause.
 |---|---|---|
 | baddac7 | The harness, seed 4101, 59 faults, on 12 shared cores | Passed, with 554,137 operations |
 | 861bb29, 7ac0521 | 11 histories of an independent recorder, about 510,000 operations | No lost write or wrong answer. One commit [got 503](../bugs/interrupted-content-read.md) while workers were killed. The search for a linearization of one repository did not end, so that history is undecided |
+| 813a9df | The same recorder, four histories | Two were clean. One stopped early at the recorder's own disk limit, without a violation. One reported a search that omitted a holder, but that object had been unreachable for 11.7 s under a retention of 6 s, and the next prune found it already collected |
+| 813a9df | Every mutation of the safety rules | Two survived, each masked by another check: a source's own size check, and an earlier `RecordPins`. Both tests now reach their rule |
 | 4bf5cf6 and later | The default schedule | Failed in `sole-pack-holder` several times: first because a forced removal now awaits every member, and then for an [unstored removal](../bugs/removal-unknown-after-outage.md) |

@@ -57,7 +57,9 @@ func TestReleaseAncestors_keepsThePinOnTheParentUnlessEveryStepSucceeds(t *testi
 			t.Parallel()
 			ancestors, forks := startTwoRefusingShards(t, obstacle)
 			root := addEmptyEffect(t, ancestors, addRecord(t, ancestors, model.Repository{}), 1)
-			parent := addRecord(t, ancestors, newForkRecord(root.Repo, root))
+			record := newForkRecord(root.Repo, root)
+			record.CreatedAt = 1 // Otherwise it counts as restored from a backup, and an earlier RecordPins is refused.
+			parent := addRecord(t, ancestors, record)
 			addPins(t, ancestors, root.Repo, parent)
 			if obstacle == "dropped version" {
 				root.Seq++

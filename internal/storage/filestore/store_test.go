@@ -151,6 +151,11 @@ func TestPull_rejectsWrongSize(t *testing.T) {
 		require.ErrorContains(t, stores[1].Pull(t.Context(), testID, model.Extent{ID: testID, Size: size}), "expected size")
 		require.False(t, stores[1].Has(testID))
 	}
+	// A source refuses those requests by itself, but the receiver must not rely on that.
+	file, err := chunkfile.NewGrowing(t.TempDir(), chunkfile.DurableDirtyBytes)
+	require.NoError(t, err)
+	defer file.Close()
+	require.ErrorContains(t, (&transfer{file: file}).appendChunk(chunkfile.NewChunk([]byte("a")), 1, 2), "expected size 2")
 }
 
 func TestPullLimited_obeysRepairLimiter(t *testing.T) {
