@@ -51,13 +51,14 @@ func runScenario(t *testing.T, arguments, targets string, flags ...string) (outp
 func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
 	t.Parallel()
 	for arguments, targetSuffix := range map[string]string{
-		"session --sessions=8 --clients=4 --baselines=2 --batch-setup --warmup=0s --duration=2s": "",
-		"hot-repository --clients=4 --rate=50 --warmup=0s --duration=2s":                         "+tls",
-		"hot-branch --clients=4 --warmup=0s --duration=2s":                                       "",
-		"burst --forks=6 --clients=2 --push-to-head":                                             "",
-		"burst --forks=3 --clients=2 --clone=blobless":                                           "",
-		"populate --forks=6 --clients=2 --push":                                                  "",
-		"operations --samples=1 --large-files=100 --large-commits=5":                             "",
+		"session --sessions=8 --clients=4 --baselines=2 --batch-setup --warmup=0s --duration=2s":          "",
+		"hot-repository --clients=2 --random-files=3 --branches=5 --fetchers=2 --warmup=0s --duration=1s": "",
+		"hot-repository --clients=4 --rate=50 --warmup=0s --duration=2s":                                  "+tls",
+		"hot-branch --clients=4 --warmup=0s --duration=2s":                                                "",
+		"burst --forks=6 --clients=2 --push-to-head":                                                      "",
+		"burst --forks=3 --clients=2 --clone=blobless":                                                    "",
+		"populate --forks=6 --clients=2 --push":                                                           "",
+		"operations --samples=1 --large-files=100 --large-commits=5":                                      "",
 	} {
 		t.Run(arguments, func(t *testing.T) {
 			t.Parallel()

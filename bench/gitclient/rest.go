@@ -59,6 +59,18 @@ func (a API) DeleteRepository(name string) error {
 	return err
 }
 
+// MintPushToken returns a token that may change only pushRefs of the repository with the given name.
+func (a API) MintPushToken(name string, pushRefs ...string) (string, error) {
+	var minted struct {
+		Token string `json:"token"`
+	}
+	response, err := a.Call(http.MethodPost, "/v1/tokens", map[string]any{"repo": name, "access": "write", "push_refs": pushRefs})
+	if err == nil && (json.Unmarshal(response, &minted) != nil || minted.Token == "") {
+		err = newProtocolError("response %.200q has no token", response)
+	}
+	return minted.Token, err
+}
+
 func (a API) requestRepository(method, path string, request any, expectedName string) (Repository, error) {
 	var repository Repository
 	response, err := a.Call(method, path, request)
