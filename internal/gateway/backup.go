@@ -137,8 +137,8 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 	if !published.ParentID.IsZero() {
 		err = cmp.Or(err, c.checkShard(published.ParentID.Shard()))
 	}
-	for _, snapshot := range published.State.Lineage.ListSnapshots() {
-		err = cmp.Or(err, c.checkShard(snapshot.Repo.Shard()))
+	for _, layerID := range published.State.Lineage.ListLayerIDs() {
+		err = cmp.Or(err, c.checkShard(layerID.Repo.Shard()))
 	}
 	for _, source := range request.CopySources {
 		err = cmp.Or(err, c.checkShard(source.ID.Shard()))
@@ -193,7 +193,7 @@ func (c *backupCall) readExtent() ([]byte, error) {
 	if request.Offset < 0 || request.Offset >= request.Extent.Size || request.Offset%backupapi.MaxReadBytes != 0 {
 		return nil, status.Errorf(status.Invalid, "Offset is %d, expected a multiple of %d below %d", request.Offset, backupapi.MaxReadBytes, request.Extent.Size)
 	}
-	if err := c.checkShard(request.Extent.ID.Stage().Shard); err != nil {
+	if err := c.checkShard(request.Extent.ID.UploadID().Shard); err != nil {
 		return nil, err
 	}
 	data := make([]byte, min(request.Extent.Size-request.Offset, backupapi.MaxReadBytes))

@@ -27,7 +27,7 @@ func (b truncatedFeedBackend) Get(_ context.Context, target shardapi.Target) (*m
 	record := newTestRecord(target.Name)
 	record.State.Seq = oldestRetainedSeq + 1
 	if b.isRestored {
-		record.Origin = &model.VersionMapping{Restored: model.Snapshot{Repo: record.State.ID, Seq: oldestRetainedSeq}}
+		record.Origin = &model.VersionMapping{Restored: model.LayerID{Repo: record.State.ID, Seq: oldestRetainedSeq}}
 	}
 	return record, nil
 }

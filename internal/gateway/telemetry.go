@@ -124,8 +124,8 @@ func (r *requestRecord) recordOutcome(ctx *timeline.Timeline, err error) {
 	if shardCount := r.config.Directory.GetShardCount(); shardCount > 0 && api.ValidateName(r.repository) == nil {
 		attributes = append(attributes, "repository", auth.RedactTokens(r.repository), "shard", model.FindShard(r.repository, shardCount))
 	}
-	if stages := ctx.ListStages(); len(stages) > 0 {
-		attributes = append(attributes, "stages", stages.String())
+	if spans := ctx.ListStages(); len(spans) > 0 {
+		attributes = append(attributes, "stages", spans.String())
 	}
 	if r.isAuthenticated {
 		attributes = append(attributes, "token_id", formatTokenID(r.tokenID))

@@ -40,9 +40,9 @@ func (a *account) addBalance(amount time.Duration) {
 // getDeficit returns the part of a negative balance for which no request waits yet.
 func (a *account) getDeficit() time.Duration { return max(-a.balance-a.reserved, 0) }
 
-// getRecentCredit returns about what the family has earned during the last horizon.
+// getRecentCredit returns about what the family has earned during the last sustainedLoadWindow.
 func (a *account) getRecentCredit(now time.Duration) time.Duration {
-	return scaleDuration(a.recentCredit, max(1-(now-a.creditedAt).Seconds()/horizon.Seconds(), 0))
+	return scaleDuration(a.recentCredit, max(1-(now-a.creditedAt).Seconds()/sustainedLoadWindow.Seconds(), 0))
 }
 
 func (a *account) reserveDeficit(limit time.Duration) time.Duration {
@@ -93,8 +93,8 @@ func (t *accountTable) getAccounts(key scheduler.Key) (repository, family *accou
 func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time.Duration) error {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
-	if !IsCheap(cost) {
-		return l.admitCostlyRequest(ctx, key, cost, now)
+	if !IsWithinQuantum(cost) {
+		return l.admitElasticRequest(ctx, key, cost, now)
 	}
 	repository, family := l.accounts.getAccounts(key)
 	withinShareAt := max(repository.withinShareAt, now) + scaleDuration(cost, 1/maxRepositoryShare)
@@ -121,8 +121,8 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 	return nil
 }
 
-// admitCostlyRequest lets a family spend saved credit only at the rate of the bucket. Otherwise dozens of clones would start at once.
-func (l *Limiter) admitCostlyRequest(ctx context.Context, key scheduler.Key, cost, now time.Duration) error {
+// admitElasticRequest lets a family spend saved credit only at the rate of the bucket. Otherwise dozens of clones would start at once.
+func (l *Limiter) admitElasticRequest(ctx context.Context, key scheduler.Key, cost, now time.Duration) error {
 	repository, family := l.accounts.getAccounts(key)
 	if family.balance >= cost {
 		if len(family.waiters) > 0 {
@@ -197,7 +197,7 @@ func (l *Limiter) waitForDeficit(ctx context.Context, key, flowKey scheduler.Key
 
 // ChargeWork charges work that has been done. It does not wait, but later requests of key may.
 func (l *Limiter) ChargeWork(key scheduler.Key, cost time.Duration) {
-	if IsCheap(cost) {
+	if IsWithinQuantum(cost) {
 		return
 	}
 	now := l.lockAndAdvance()
@@ -206,7 +206,7 @@ func (l *Limiter) ChargeWork(key scheduler.Key, cost time.Duration) {
 	repository.addBalance(-cost)
 	repository.addBalance(min(l.chargeFamily(family, cost, now), max(-repository.balance, 0)))
 	uncoveredTime := scaleDuration(min(cost, family.getDeficit()), 1/l.cpu.rate)
-	l.uncoveredUntil = min(max(l.uncoveredUntil, now)+uncoveredTime, now+horizon)
+	l.uncoveredUntil = min(max(l.uncoveredUntil, now)+uncoveredTime, now+sustainedLoadWindow)
 }
 
 // chargeFamily returns the part of the resulting deficit that spare tokens have covered.
@@ -222,8 +222,8 @@ func (l *Limiter) chargeFamily(family *account, cost, now time.Duration) (covere
 	return covered
 }
 
-// IsCheap reports whether ChargeWork ignores cost.
-func IsCheap(cost time.Duration) bool { return cost <= quantum }
+// IsWithinQuantum reports whether ChargeWork ignores cost.
+func IsWithinQuantum(cost time.Duration) bool { return cost <= quantum }
 
 // IsInteractive is false if the repository or the family of key has lately had elastic work. The
 // latency of its requests is then no reason to slow that work down.
@@ -235,7 +235,7 @@ func (l *Limiter) IsInteractive(key scheduler.Key) bool {
 }
 
 func isInteractive(repository, family *account, now time.Duration) bool {
-	return now-max(repository.elasticAt, family.elasticAt) > horizon && family.reserved == 0
+	return now-max(repository.elasticAt, family.elasticAt) > sustainedLoadWindow && family.reserved == 0
 }
 
 // WaitForCPU precedes a step of work that is always elastic, such as that of a background task.

@@ -16,7 +16,7 @@ func TestLimiter_familyOfCheapRequestsLeavesItsDeficit(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		s.startCongestion()
 		s.startClients(100*time.Millisecond, listKeys("a", 0, 50)...)
-		time.Sleep(horizon)
+		time.Sleep(sustainedLoadWindow)
 		sessions := listKeys("a", 1, 2000)
 		for _, key := range sessions {
 			s.ChargeWork(key, 10*quantum)
@@ -25,7 +25,7 @@ func TestLimiter_familyOfCheapRequestsLeavesItsDeficit(t *testing.T) {
 			s.tasks.Go(func() {
 				start := time.Now()
 				assert.NoError(t, s.AdmitRequest(s.ctx, key, RequestCost))
-				assert.Less(t, time.Since(start), horizon)
+				assert.Less(t, time.Since(start), sustainedLoadWindow)
 			})
 			time.Sleep(2 * time.Millisecond)
 		}
@@ -33,7 +33,7 @@ func TestLimiter_familyOfCheapRequestsLeavesItsDeficit(t *testing.T) {
 
 		s.ChargeLongCall(sessions[0], maxBalance+maxBalance/2)
 		require.True(t, s.TryAdmitCostlyCall(sessions[1]))
-		time.Sleep(horizon)
+		time.Sleep(sustainedLoadWindow)
 		require.False(t, s.TryAdmitCostlyCall(sessions[1]), "without cheap requests")
 	})
 }
@@ -44,7 +44,7 @@ func TestLimiter_ChargeLongCall_delaysOnlyCostlyWork(t *testing.T) {
 		key := scheduler.NewKey("a/large")
 		s.ChargeLongCall(key, time.Minute)
 		require.Zero(t, s.measureWait(t, key, RequestCost))
-		require.Greater(t, s.measureWait(t, key, maxAddedDelay), horizon)
+		require.Greater(t, s.measureWait(t, key, maxAddedDelay), sustainedLoadWindow)
 	})
 }
 

@@ -65,7 +65,7 @@ func (t *clientTable) lockAccount(name uint64, now time.Duration) *clientEntry {
 // The bound follows the usual number of new accounts, because to one of many gateways most repositories are new.
 func (t *clientTable) endWindow(elapsed time.Duration, cpuCount int64) {
 	count := float64(t.newCount.Swap(0)) * window.Seconds() / elapsed.Seconds()
-	t.averageNewCount += (count - t.averageNewCount) * min(elapsed.Seconds()/horizon.Seconds(), 1)
+	t.averageNewCount += (count - t.averageNewCount) * min(elapsed.Seconds()/sustainedLoadWindow.Seconds(), 1)
 	t.maxNewCount.Store(int64(2*t.averageNewCount) + cpuCount*int64(scaleDuration(window, maxRepositoryShare)/commandCost))
 }
 
@@ -139,7 +139,7 @@ func (l *Limiter) RecordAdvertisement(name string, latency time.Duration, family
 	now := time.Since(l.epoch)
 	account := l.clients.lockAccount(scheduler.NewKey(name).Repository, now)
 	account.family = family
-	isElastic = isElastic || now-account.elasticAt <= horizon
+	isElastic = isElastic || now-account.elasticAt <= sustainedLoadWindow
 	account.mutex.Unlock()
 	if isElastic {
 		return
@@ -153,7 +153,7 @@ func (l *Limiter) RecordAdvertisement(name string, latency time.Duration, family
 // relaying them takes half of the cost of a message, and is over when the owner could first delay the request.
 func (l *Limiter) AdmitBody(ctx context.Context, key scheduler.Key, byteCount int64) error {
 	cost := EstimateMessageCost(int(byteCount)) / 2
-	if IsCheap(cost) {
+	if IsWithinQuantum(cost) {
 		return nil
 	}
 	defer threads.RequestAll()

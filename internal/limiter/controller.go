@@ -78,7 +78,7 @@ func (l *Limiter) computeSlots(isSaturated bool, elapsed time.Duration) int64 {
 	slots := l.controller.slots
 	heldSlots, _ := l.Slots.GetUsage()
 	switch {
-	case elapsed > horizon:
+	case elapsed > sustainedLoadWindow:
 		return l.GetMaxSlots()
 	case isSaturated:
 		return max(int64(float64(min(slots, heldSlots))*(1-gain)), l.getMinSlots())
@@ -96,5 +96,5 @@ func IsStarved(cpuTime, elapsed time.Duration) bool {
 func (l *Limiter) HasInteractiveWork() bool {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
-	return now-max(l.controller.reads.lastSampleAt, l.controller.pushes.lastSampleAt) < horizon && max(l.controller.reads.targetRatio, l.controller.pushes.targetRatio) > 0
+	return now-max(l.controller.reads.lastSampleAt, l.controller.pushes.lastSampleAt) < sustainedLoadWindow && max(l.controller.reads.targetRatio, l.controller.pushes.targetRatio) > 0
 }

@@ -21,7 +21,7 @@ type latencyMeter struct {
 	average, baseline           time.Duration
 	// targetRatio is the last tail latency divided by its target.
 	targetRatio float64
-	// isFrequent is set while minSampleCount requests take less than a quarter of horizon.
+	// isFrequent is set while minSampleCount requests take less than a quarter of sustainedLoadWindow.
 	isFrequent bool
 }
 
@@ -39,14 +39,14 @@ func (m *latencyMeter) addSample(latency, now time.Duration) {
 // endWindow reports whether there were enough samples for a new targetRatio.
 func (m *latencyMeter) endWindow(now time.Duration, hasElasticLoad bool) bool {
 	if len(m.samples) < minSampleCount {
-		if now-m.firstSampleAt > horizon {
+		if now-m.firstSampleAt > sustainedLoadWindow {
 			m.samples, m.targetRatio, m.isFrequent = m.samples[:0], 0, false
 		}
 		return false
 	}
 	slices.Sort(m.samples)
 	tail := m.samples[int(float64(len(m.samples))*(1-gain))]
-	m.samples, m.isFrequent = m.samples[:0], m.lastSampleAt-m.firstSampleAt < horizon/4
+	m.samples, m.isFrequent = m.samples[:0], m.lastSampleAt-m.firstSampleAt < sustainedLoadWindow/4
 
 	// One stall must not raise the average for seconds.
 	m.average += scaleDuration(min(tail, 2*m.average+quantum)-m.average, gain)
@@ -63,7 +63,7 @@ func (m *latencyMeter) endWindow(now time.Duration, hasElasticLoad bool) bool {
 // updateBaseline follows the interactive load. Elastic work raises latency too, so while that
 // lasts the baseline rises slowly, and only up to maxAddedDelay.
 func (m *latencyMeter) updateBaseline(latency, elapsed time.Duration, hasElasticLoad bool) {
-	timeConstant := horizon / 2
+	timeConstant := sustainedLoadWindow / 2
 	if hasElasticLoad && latency > m.baseline {
 		timeConstant, latency = maxWait, max(min(latency, maxAddedDelay), m.baseline)
 	}

@@ -39,7 +39,7 @@ func (s *simulation) startInteractiveLoad(getLatency func() time.Duration) {
 			s.RecordAdvertisement("main/session", getLatency(), 0, false)
 		}
 	})
-	time.Sleep(5 * horizon)
+	time.Sleep(5 * sustainedLoadWindow)
 }
 
 // startCongestion keeps the rate at minElasticShare while there is elastic work.
@@ -127,7 +127,7 @@ func TestLimiter_cheapRequestsPayForOccasionalClones(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		s.startCongestion()
 		s.startClients(100*time.Millisecond, listKeys("a", 0, 50)...)
-		time.Sleep(horizon)
+		time.Sleep(sustainedLoadWindow)
 		for index, session := range listKeys("a", 1, 10) {
 			if index > 0 {
 				require.Zero(t, s.measureWait(t, session, EstimatePrepaidCost(1<<30)))
@@ -149,7 +149,7 @@ func TestLimiter_parentAndOtherFamiliesPassBurstOfClones(t *testing.T) {
 		for _, fork := range keys[1:] {
 			s.tasks.Go(func() { _ = s.AdmitRequest(s.ctx, fork, cloneCost) })
 		}
-		time.Sleep(horizon)
+		time.Sleep(sustainedLoadWindow)
 		require.Zero(t, s.measureWait(t, keys[0], RequestCost))
 		s.ChargeWork(keys[0], 2*quantum)
 		require.Less(t, s.measureWait(t, keys[0], RequestCost), cloneTime)
@@ -221,7 +221,7 @@ func TestLimiter_onlyNewFamilyHasLoadSpike(t *testing.T) {
 		}
 		require.True(t, s.IsInteractive(established[0]))
 		require.False(t, s.IsInteractive(added[0]))
-		for range 3 * horizon / window {
+		for range 3 * sustainedLoadWindow / window {
 			time.Sleep(window)
 			s.measureWait(t, added[0], RequestCost)
 		}
@@ -240,16 +240,16 @@ func TestLimiter_AdmitAtOwner_refusesOnlyStandingBacklogOfManyRepositories(t *te
 			s.BeginPush(elastic)
 			s.tasks.Go(func() { _ = s.AdmitLongCall(s.ctx, elastic) })
 		}
-		time.Sleep(2 * horizon)
+		time.Sleep(2 * sustainedLoadWindow)
 		require.True(t, s.AdmitAtOwner(key), "one busy repository, and elastic work")
 
 		var pushes []Push
 		for _, other := range listKeys("a", 0, s.getMaxPushes()) {
 			pushes = append(pushes, s.BeginPush(other))
 		}
-		time.Sleep(horizon - 2*window)
+		time.Sleep(sustainedLoadWindow - 2*window)
 		require.True(t, s.AdmitAtOwner(key), "the activations after a failover")
-		time.Sleep(horizon)
+		time.Sleep(sustainedLoadWindow)
 		require.False(t, s.AdmitAtOwner(key))
 		require.True(t, s.AdmitAtOwner(scheduler.NewKey("b/new")), "another namespace")
 		for _, push := range pushes {

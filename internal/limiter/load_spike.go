@@ -6,11 +6,11 @@ import (
 	"gitfleet/internal/support/scheduler"
 )
 
-// activity tells since when events have had no gap of horizon.
+// activity tells since when events have had no gap of sustainedLoadWindow.
 type activity struct{ start, lastEventAt time.Duration }
 
 func (a *activity) recordEvent(now time.Duration) {
-	if now-a.lastEventAt > horizon {
+	if now-a.lastEventAt > sustainedLoadWindow {
 		a.start = now
 	}
 	a.lastEventAt = now
@@ -22,13 +22,13 @@ func (a *activity) recordEvent(now time.Duration) {
 func (l *Limiter) detectLoadSpike(key scheduler.Key, family *account, now time.Duration) bool {
 	l.requests.recordEvent(now)
 	family.requests.recordEvent(now)
-	if now-family.loadSpikeAt < horizon {
+	if now-family.loadSpikeAt < sustainedLoadWindow {
 		if l.cpu.flows[getFlowID(key)] != nil {
 			family.loadSpikeAt = now
 		}
 		return true
 	}
-	if now-family.requests.start > horizon || family.requests.start-l.requests.start < horizon/2 {
+	if now-family.requests.start > sustainedLoadWindow || family.requests.start-l.requests.start < sustainedLoadWindow/2 {
 		return false
 	}
 	pushCount := l.pushes.familyCounts[getFamilyID(key)]

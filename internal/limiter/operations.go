@@ -7,8 +7,8 @@ import (
 	"gitfleet/internal/support/scheduler"
 )
 
-// standingQueue tells overload from a burst. A queue is standing once it has been long for horizon,
-// and until horizon has passed without a refusal.
+// standingQueue tells overload from a burst. A queue is standing once it has been long for sustainedLoadWindow,
+// and until sustainedLoadWindow has passed without a refusal.
 type standingQueue struct {
 	shortAt, refusedAt time.Duration
 	// isStanding is written under Limiter.mutex.
@@ -19,7 +19,7 @@ func (q *standingQueue) recordLength(now time.Duration, isShort bool) {
 	if isShort {
 		q.shortAt = now
 	}
-	q.isStanding.Store(now-q.shortAt > horizon || now-q.refusedAt < horizon/2)
+	q.isStanding.Store(now-q.shortAt > sustainedLoadWindow || now-q.refusedAt < sustainedLoadWindow/2)
 }
 
 // operationBacklog describes the operations that wait for the slots of a gateway.
@@ -44,7 +44,7 @@ func (b *operationBacklog) endWindow(now, elapsed time.Duration) {
 	immediateCount := int(b.immediateCount.Swap(0))
 	b.checkedCount += immediateCount
 	b.admittedCount += immediateCount
-	b.recordLength(now, elapsed > horizon || 2*b.backloggedCount <= b.checkedCount)
+	b.recordLength(now, elapsed > sustainedLoadWindow || 2*b.backloggedCount <= b.checkedCount)
 	b.shortLength = int(time.Duration(b.admittedCount) * window / 2 / elapsed)
 	b.checkedCount, b.admittedCount, b.backloggedCount = 0, 0, 0
 	clear(b.arrivingCounts[:])

@@ -6,8 +6,8 @@ import "time"
 const (
 	// window is the period of the controller, and the time for which a bucket saves unused capacity.
 	window = 50 * time.Millisecond
-	// horizon separates a lasting condition from a burst or a failover.
-	horizon = 2 * time.Second
+	// sustainedLoadWindow separates a lasting condition from a burst or a failover.
+	sustainedLoadWindow = 2 * time.Second
 	// maxWait is the longest expected wait for a bucket. Accounts and baselines are remembered for as long.
 	maxWait = 2 * time.Minute
 	// gain is the fraction by which a limit or an average moves in one step.

@@ -93,15 +93,15 @@ func newShardedID(shard ShardID) (id [16]byte) {
 	return id
 }
 
-// Stage is the log entry that permits extents to be written for one large push or compaction.
-type Stage struct {
+// UploadID is the log entry that permits extents to be written for one large push or compaction.
+type UploadID struct {
 	Shard ShardID
 	Index uint64
 	// Nonce is random. It keeps extent ids unique when a forced recovery lets Index occur again.
 	Nonce uint64
 }
 
-// ExtentID names an immutable file. A replicated extent's id is its Stage and an ordinal;
+// ExtentID names an immutable file. A replicated extent's id is its UploadID and an ordinal;
 // a node-local extent's id is SystemShard followed by 16 random bytes.
 type ExtentID [20]byte
 
@@ -109,16 +109,16 @@ type ExtentID [20]byte
 const StageExtentCount = 4
 
 // NewExtentID returns the id of the stage's extent with the given ordinal.
-func (s Stage) NewExtentID(ordinal uint64) (id ExtentID) {
+func (s UploadID) NewExtentID(ordinal uint64) (id ExtentID) {
 	binary.BigEndian.PutUint32(id[:], uint32(s.Shard))
 	binary.BigEndian.PutUint64(id[4:], s.Index)
 	binary.BigEndian.PutUint64(id[12:], s.Nonce^ordinal)
 	return id
 }
 
-// Stage returns the stage of a replicated extent, without Nonce. Its Shard is SystemShard for a node-local extent.
-func (id ExtentID) Stage() Stage {
-	return Stage{Shard: ShardID(binary.BigEndian.Uint32(id[:])), Index: binary.BigEndian.Uint64(id[4:])}
+// UploadID returns the stage of a replicated extent, without Nonce. Its Shard is SystemShard for a node-local extent.
+func (id ExtentID) UploadID() UploadID {
+	return UploadID{Shard: ShardID(binary.BigEndian.Uint32(id[:])), Index: binary.BigEndian.Uint64(id[4:])}
 }
 
 func (id ExtentID) String() string { return hex.EncodeToString(id[:]) }

@@ -10,8 +10,8 @@ type ImportID struct {
 
 // VersionMapping states that the layer Restored has the content of the backed-up layer Source.
 type VersionMapping struct {
-	Source   Snapshot `msg:"s"`
-	Restored Snapshot `msg:"r"`
+	Source   LayerID `msg:"s"`
+	Restored LayerID `msg:"r"`
 }
 
 // CopySource is an ancestor whose layer a fork may have copied.

@@ -6,9 +6,9 @@ import (
 	"gitfleet/internal/git/object"
 )
 
-// Snapshot names an immutable layer: the packs and ref changes that one repository
+// LayerID names an immutable layer: the packs and ref changes that one repository
 // had stored itself at Seq, without those it inherits.
-type Snapshot struct {
+type LayerID struct {
 	Repo RepoID `msg:"r"`
 	Seq  uint64 `msg:"s"`
 	// EffectID is RepoState.EffectID at Seq. It is set in a Lineage, where it tells a layer
@@ -19,7 +19,7 @@ type Snapshot struct {
 // Lineage is what a repository inherits. Later layers override the refs of earlier ones.
 type Lineage struct {
 	// Ancestors lists the inherited layers, oldest first. Empty layers (Seq 0) are omitted.
-	Ancestors []Snapshot `msg:"a,omitempty"`
+	Ancestors []LayerID `msg:"a,omitempty"`
 	// The first RestrictedCount ancestors contribute no refs, and only the objects
 	// reachable from Root.
 	RestrictedCount int        `msg:"n,omitempty"`
@@ -28,11 +28,11 @@ type Lineage struct {
 	TagList *object.ID `msg:"t,omitempty"`
 	// Flattened lists the restricted layers that followed the first RestrictedCount
 	// ancestors before flattening copied them. They are read only to walk from Root.
-	Flattened []Snapshot `msg:"f,omitempty"`
+	Flattened []LayerID `msg:"f,omitempty"`
 }
 
-// ListSnapshots returns every layer that a repository with the lineage reads.
-func (l *Lineage) ListSnapshots() []Snapshot { return slices.Concat(l.Ancestors, l.Flattened) }
+// ListLayerIDs returns every layer that a repository with the lineage reads.
+func (l *Lineage) ListLayerIDs() []LayerID { return slices.Concat(l.Ancestors, l.Flattened) }
 
 // SeqRange holds the sequence numbers from Start up to, but without, End.
 type SeqRange struct {
@@ -90,9 +90,9 @@ type RepoState struct {
 	OwnerTerm uint64 `msg:"ot,omitempty"`
 }
 
-// GetSnapshot names the repository's own layer in this state.
-func (s *RepoState) GetSnapshot() Snapshot {
-	return Snapshot{Repo: s.ID, Seq: s.Seq, EffectID: s.EffectID}
+// GetLayerID names the repository's own layer in this state.
+func (s *RepoState) GetLayerID() LayerID {
+	return LayerID{Repo: s.ID, Seq: s.Seq, EffectID: s.EffectID}
 }
 
 // Phase is the life-cycle state of a repository.
@@ -151,7 +151,7 @@ type Repository struct {
 	// CopySources is set only in a backup. It lists the live ancestors that the fork pins, itself or through deleted ones, besides its parent.
 	CopySources []CopySource `msg:"CS,omitempty"`
 	// LostLayer is an inherited layer that a forced recovery has dropped. It needs cluster version 4.
-	LostLayer *Snapshot `msg:"X,omitempty"`
+	LostLayer *LayerID `msg:"X,omitempty"`
 	// CreatedBy is the token that created the repository. It is zero for the admin token, and before cluster version 3.
 	CreatedBy TokenID `msg:"I,omitzero"`
 	// ReadRepos has the ids of the read_repos of the first token, so that a repeated request returns the same token.

@@ -5,9 +5,9 @@ package model
 
 // NewRowExtent returns the extent of the pack at position among the row extents of an effect. The effect
 // produces snapshot, and its random id keeps the extent's id unique if the sequence number repeats.
-func NewRowExtent(snapshot Snapshot, position uint8, size int64) Extent {
-	stage := Stage{Shard: snapshot.Repo.Shard(), Index: snapshot.Seq, Nonce: snapshot.EffectID << 8}
-	return Extent{ID: stage.NewExtentID(uint64(position)), Size: size, Repo: snapshot.Repo}
+func NewRowExtent(layerID LayerID, position uint8, size int64) Extent {
+	stage := UploadID{Shard: layerID.Repo.Shard(), Index: layerID.Seq, Nonce: layerID.EffectID << 8}
+	return Extent{ID: stage.NewExtentID(uint64(position)), Size: size, Repo: layerID.Repo}
 }
 
 // IsRows reports whether b is a row extent and not a file.
@@ -15,7 +15,7 @@ func (b *Extent) IsRows() bool { return !b.Repo.IsZero() }
 
 // GetRowKey returns the sequence number and the position from which NewRowExtent built b.
 func (b *Extent) GetRowKey() (seq uint64, position uint8) {
-	return b.ID.Stage().Index, b.ID[len(b.ID)-1]
+	return b.ID.UploadID().Index, b.ID[len(b.ID)-1]
 }
 
 // WouldPinRows reports whether forks are likely to keep a new row extent in the repository's database after a

@@ -10,10 +10,10 @@ import (
 )
 
 func TestRepository_GetMaxUncreditedBytes_isZeroForAForkOfAnUnwrittenFork(t *testing.T) {
-	baseline := Snapshot{Repo: NewRepoID(1), Seq: 1}
+	baseline := LayerID{Repo: NewRepoID(1), Seq: 1}
 	fork := Repository{
 		ParentID: NewRepoID(1), SizeBytes: 100, InheritedBytes: 200,
-		State: RepoState{Seq: 1, Lineage: Lineage{Ancestors: []Snapshot{baseline}}, ForkPoint: new(object.ID)},
+		State: RepoState{Seq: 1, Lineage: Lineage{Ancestors: []LayerID{baseline}}, ForkPoint: new(object.ID)},
 	}
 	require.Zero(t, fork.GetMaxUncreditedBytes())
 

@@ -32,7 +32,7 @@ func TestImports_keepObjectWorkInWorkers(t *testing.T) {
 		"git/inflate", "git/ingest", "git/odb", "git/repack", "git/revision", "git/revwalk", "git/uploadpack", "git/visibility",
 		"worker/actor", "worker/content",
 	}
-	for name, imports := range listImports(t, "Imports", "./cluster/...", "./gateway/...", "./node/...", "./shard/...", "./snapshot", "./storage/...") {
+	for name, imports := range listImports(t, "Imports", "./cluster/...", "./gateway/...", "./node/...", "./shard/...", "./layercache", "./storage/...") {
 		for _, imported := range imports {
 			require.False(t, slices.Contains(objectPackages, imported) && allowed[name] != imported, "%s imports %s", name, imported)
 		}
@@ -52,12 +52,12 @@ func TestImports_pointOneWay(t *testing.T) {
 }
 
 func TestImports_separateThePartsOfAShard(t *testing.T) {
-	dependencies := listImports(t, "Deps", "./shard/...", "./snapshot")
+	dependencies := listImports(t, "Deps", "./shard/...", "./layercache")
 	for name, forbidden := range map[string][]string{
 		"shard/catalog": {"cluster/transport", "shard/catalogdb"},
-		"shard/replica": {"shard/owner", "snapshot", "cluster/router"},
-		"shard/owner":   {"snapshot"},
-		"snapshot":      {"shard/owner", "shard/replica", "shard/catalog"},
+		"shard/replica": {"shard/owner", "layercache", "cluster/router"},
+		"shard/owner":   {"layercache"},
+		"layercache":    {"shard/owner", "shard/replica", "shard/catalog"},
 	} {
 		require.NotEmpty(t, dependencies[name], name)
 		for _, imported := range forbidden {

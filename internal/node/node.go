@@ -27,10 +27,10 @@ import (
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/packstream"
+	"gitfleet/internal/layercache"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/owner"
 	"gitfleet/internal/shard/replica"
-	"gitfleet/internal/snapshot"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
@@ -230,7 +230,7 @@ func (n *node) openShards() (err error) {
 		GetShardEpoch: n.directory.GetShardEpoch, GetCommittedEpoch: n.directory.GetCommittedEpoch,
 		RestoreWindow: n.config.RestoreWindow, UnreachableRetention: n.config.UnreachableRetention, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
 	})
-	n.addCloser(snapshot.Serve(snapshot.Config{
+	n.addCloser(layercache.Serve(layercache.Config{
 		Network: n.network, Directory: n.directory, Workers: n.workers, WorkerMux: n.workerMux, Chunks: n.cache,
 		ExportLayer: n.owner.ExportRetainedLayer,
 	}))

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"runtime"
 
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 // budget divides a worker's memory. What the Go runtime does not use is left for SQLite,
 // kernel structures and the page cache of packs and indexes. See package quota.
-type budget struct {
+type processLimits struct {
 	// residentBytes is for actors and inherited layers; runtimeBytes includes it.
 	residentBytes int64
 	runtimeBytes  int64
@@ -17,15 +17,15 @@ type budget struct {
 	threadCount   int
 }
 
-func getBudget(exclusive bool) budget {
+func getProcessLimits(exclusive bool) processLimits {
 	if exclusive {
-		return budget{residentBytes: 24 << 20, runtimeBytes: 80 << 20, gcPercent: 100, threadCount: 4}
+		return processLimits{residentBytes: 24 << 20, runtimeBytes: 80 << 20, gcPercent: 100, threadCount: 4}
 	}
-	return budget{residentBytes: quota.ResidentBytes, runtimeBytes: 88 << 20, gcPercent: 800, threadCount: 1}
+	return processLimits{residentBytes: budget.ResidentBytes, runtimeBytes: 88 << 20, gcPercent: 800, threadCount: 1}
 }
 
 // listVariables returns the environment that configures the runtime from its start.
-func (b budget) listVariables() []string {
+func (b processLimits) listVariables() []string {
 	return []string{
 		fmt.Sprint("GOMEMLIMIT=", b.runtimeBytes),
 		fmt.Sprint("GOGC=", b.gcPercent),

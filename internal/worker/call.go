@@ -6,7 +6,7 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
@@ -148,7 +148,7 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 		chosen.isBackground, chosen.isExclusive = true, hasLargeEffect
 	case *actorapi.EventsRequest:
 		chosen.key, chosen.queue, chosen.usesActor = request.Repo.GetFamilyKey(), p.queues.database, false
-	case *model.Snapshot:
+	case *model.LayerID:
 		chosen.queue, chosen.usesActor = p.queues.database, false
 	}
 	return chosen
@@ -188,7 +188,7 @@ func (p *Pool) runAttempts(ctx context.Context, chosen route, attempt func(*proc
 		case hasExited && deathCount < maxDeathCount && ctx.Err() == nil:
 			chosen.isExclusive = chosen.isExclusive || deathCount >= isolationDeathCount
 		case hasExited && chosen.usesActor && limitKillCount >= minLimitKillCount:
-			return lease{}, status.Errorf(status.LimitExceeded, "the request needs more than the %d bytes of memory of a worker", quota.WorkerBytes)
+			return lease{}, status.Errorf(status.LimitExceeded, "the request needs more than the %d bytes of memory of a worker", budget.WorkerBytes)
 		case hasExited || code == status.OutcomeUnknown:
 			return lease{}, status.Errorf(status.Unavailable, "worker %d did not answer: %v", acquired.process.getPID(), err)
 		default:

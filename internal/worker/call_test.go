@@ -28,7 +28,7 @@ func TestCall_canceledCheckpointEndsItsExclusiveWorker(t *testing.T) {
 	})
 	repo := model.NewRepoID(1)
 	require.NoError(t, repodb.CreateShardDirectory(repodb.GetShardDirectory(pool.shared.workers[0].settings.DataDirectory, repo.Shard())))
-	rows := model.NewRowExtent(model.Snapshot{Repo: repo, Seq: 1, EffectID: 1}, 0, 100)
+	rows := model.NewRowExtent(model.LayerID{Repo: repo, Seq: 1, EffectID: 1}, 0, 100)
 	effect := layer.Encode(&layer.Effect{ID: 1, AddedPacks: []*layer.Pack{{DataExtent: &rows, Index: []byte("index")}}})
 	request := &actorapi.CheckpointRequest{Repo: repo, FirstSeq: 1, Effects: [][]byte{effect}, RowIndexes: []actorapi.SeqIndex{{Seq: 1, Index: 1}}}
 	_, err := CallExclusive(ctx, pool, repo, actorapi.Checkpoint, request)

@@ -5,7 +5,7 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/limiter"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/threads"
@@ -22,22 +22,22 @@ func newMeteredRunner(host *actor.Host, node *transport.Conn) callRunner {
 	return func(ctx context.Context, run func(context.Context) error) error {
 		var report costReport
 		err := host.RunCall(ctx, func(ctx context.Context) error {
-			account := quota.FromContext(ctx)
+			account := budget.FromContext(ctx)
 			account.StartCPUTime = threads.ReadCPUTime(0)
 			err := run(ctx)
-			if !limiter.IsCheap(account.EstimateMaxCost()) {
+			if !limiter.IsWithinQuantum(account.EstimateMaxCost()) {
 				report = takeCostReport(account)
 			}
 			return err
 		})
-		if !limiter.IsCheap(report.Cost) && report.Repository != 0 {
+		if !limiter.IsWithinQuantum(report.Cost) && report.Repository != 0 {
 			_, _ = chargeMethod.Call(context.WithoutCancel(ctx), node, new(report)) // It fails only if the node has exited.
 		}
 		return err
 	}
 }
 
-func takeCostReport(account *quota.Account) costReport {
+func takeCostReport(account *budget.Account) costReport {
 	key, cost := account.Key, account.TakeCost(threads.ReadCPUTime(0))
 	return costReport{Namespace: key.Namespace, Family: key.Family, Repository: key.Repository, Cost: cost}
 }
@@ -48,7 +48,7 @@ func (r *costReport) getKey() scheduler.Key {
 
 // requestCostlyCall is the quota.Pool.AdmitCostlyCall of a shared worker. It reports the cost so far, so
 // that a call cannot run for many times the credit of its family.
-func requestCostlyCall(node *transport.Conn, account *quota.Account) error {
+func requestCostlyCall(node *transport.Conn, account *budget.Account) error {
 	_, err := costlyCallMethod.Call(context.Background(), node, new(takeCostReport(account)))
 	return err
 }

@@ -38,7 +38,7 @@ func TestExclusiveWorkers_reserveWorkersWithinMaxCount(t *testing.T) {
 
 func TestCall_nestedCallsFinishWithLeastMemory(t *testing.T) {
 	pool := startPool(t, Config{Counts: ComputeCounts(0, 2, 0, 0)}, func(ctx context.Context, pool *Pool) {
-		_, _ = CallExclusive(ctx, pool, model.RepoID{}, actorapi.ExportLayer, &model.Snapshot{Seq: 1, EffectID: 1})
+		_, _ = CallExclusive(ctx, pool, model.RepoID{}, actorapi.ExportLayer, &model.LayerID{Seq: 1, EffectID: 1})
 	})
 	var calls errgroup.Group
 	for range 50 {

@@ -20,8 +20,8 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/leaktest"
-	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
@@ -53,7 +53,7 @@ func startPool(t testing.TB, config Config, beforeGetLayer func(context.Context,
 		if beforeGetLayer != nil {
 			beforeGetLayer(ctx, pool)
 		}
-		whole, err := Call(ctx, pool, request.Snapshot.Repo, actorapi.ExportLayer, &request.Snapshot)
+		whole, err := Call(ctx, pool, request.LayerID.Repo, actorapi.ExportLayer, &request.LayerID)
 		if err != nil {
 			return nil, err
 		}
@@ -64,7 +64,7 @@ func startPool(t testing.TB, config Config, beforeGetLayer func(context.Context,
 
 // newForkState returns an untouched fork of a new repository.
 func newForkState() model.RepoState {
-	return model.RepoState{ID: model.NewRepoID(1), Lineage: model.Lineage{Ancestors: []model.Snapshot{{Repo: model.NewRepoID(1), Seq: 1, EffectID: 1}}}}
+	return model.RepoState{ID: model.NewRepoID(1), Lineage: model.Lineage{Ancestors: []model.LayerID{{Repo: model.NewRepoID(1), Seq: 1, EffectID: 1}}}}
 }
 
 func checkRefs(ctx context.Context, pool *Pool, state model.RepoState) error {
@@ -229,7 +229,7 @@ func TestPool_placesEachWorkerInOwnCgroup(t *testing.T) {
 	}
 	require.NotEqual(t, memberships[0], memberships[1])
 	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
-	require.LessOrEqual(t, readMetric(t, "gitfleet_worker_peak_bytes"), float64(quota.WorkerBytes))
+	require.LessOrEqual(t, readMetric(t, "gitfleet_worker_peak_bytes"), float64(budget.WorkerBytes))
 }
 
 func TestPool_forwardsHTTP(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"gitfleet/internal/cluster/transport"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/spawn"
 	"gitfleet/internal/worker/cgroup"
 )
@@ -67,7 +67,7 @@ func spawnProcess(config settings, mux *transport.Mux) (*process, error) {
 	}
 	defer acceptFile.Close()
 	variables := []string{settingsVariable + "=" + string(encodedSettings), "SQLITE_TMPDIR=" + config.SpillDirectory}
-	child, err := startChild(slices.Concat(getBudget(config.Exclusive).listVariables(), variables), inputFile, acceptFile, outputFile)
+	child, err := startChild(slices.Concat(getProcessLimits(config.Exclusive).listVariables(), variables), inputFile, acceptFile, outputFile)
 	if err != nil {
 		return nil, errors.Join(err, callConn.Close(), acceptSocket.Close())
 	}
@@ -112,7 +112,7 @@ func (p *process) attachCgroup(hierarchy *cgroup.Hierarchy) (err error) {
 	if hierarchy == nil {
 		return nil
 	}
-	if p.group, err = hierarchy.CreateGroup(quota.WorkerBytes); err != nil {
+	if p.group, err = hierarchy.CreateGroup(budget.WorkerBytes); err != nil {
 		return err
 	}
 	return p.group.AttachProcess(p.getPID())

@@ -2,7 +2,7 @@ package worker
 
 import (
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -62,7 +62,7 @@ func estimateContentBytes(requestURI string, body []byte) int {
 // budget from the actors, or all of it from the databases.
 func (r *route) fitsSharedWorker() bool {
 	if r.usesActor {
-		return r.requestBytes <= quota.ActorRequestsBytes/2
+		return r.requestBytes <= budget.ActorRequestsBytes/2
 	}
-	return r.requestBytes <= quota.DatabaseRequestsBytes
+	return r.requestBytes <= budget.DatabaseRequestsBytes
 }

@@ -10,7 +10,7 @@ import (
 	"syscall"
 
 	"gitfleet/internal/cluster/transport"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/actor"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -48,16 +48,16 @@ func Run() error {
 	}
 	mux := transport.NewMux()
 	node := transport.NewConn(callConn, mux)
-	threads, waitForOutput := newExtraThreads(), func() { node.WaitForQueue(quota.UnsentBytes) }
-	var calls *quota.Pool
+	threads, waitForOutput := newExtraThreads(), func() { node.WaitForQueue(budget.UnsentBytes) }
+	var calls *budget.Pool
 	if !config.Exclusive {
-		calls = quota.NewPool(func(delta int) {
+		calls = budget.NewPool(func(delta int) {
 			if delta > 0 {
 				waitForOutput() // The response of the previous long call may still occupy its budget.
 			}
 			threads.addCalls(delta, 0)
 		})
-		calls.AdmitCostlyCall = func(account *quota.Account) error { return requestCostlyCall(node, account) }
+		calls.AdmitCostlyCall = func(account *budget.Account) error { return requestCostlyCall(node, account) }
 	}
 	host := actor.NewHost(actor.Config{
 		DataDirectory:     config.DataDirectory,
@@ -66,7 +66,7 @@ func Run() error {
 		Node:              node,
 		WaitForOutput:     waitForOutput,
 		Quota:             calls,
-		MaxResidentBytes:  getBudget(config.Exclusive).residentBytes,
+		MaxResidentBytes:  getProcessLimits(config.Exclusive).residentBytes,
 		MaxActors:         config.MaxActors,
 	})
 	runCall := host.RunCall

@@ -3,7 +3,7 @@ package worker
 import (
 	"context"
 
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/scheduler"
 )
 
@@ -29,8 +29,8 @@ type sharedBudget struct{ calls, requestBytes *scheduler.Queue }
 func newSharedWorker(processes *supervisor, config settings, isPermanent bool) *sharedWorker {
 	return &sharedWorker{
 		slot:          slot{supervisor: processes, settings: config, isPermanent: isPermanent},
-		actorCalls:    newSharedBudget("shared-actor", quota.MaxActorCalls, quota.ActorRequestsBytes),
-		databaseCalls: newSharedBudget("shared-database", quota.MaxDatabaseCalls, quota.DatabaseRequestsBytes),
+		actorCalls:    newSharedBudget("shared-actor", budget.MaxActorCalls, budget.ActorRequestsBytes),
+		databaseCalls: newSharedBudget("shared-database", budget.MaxDatabaseCalls, budget.DatabaseRequestsBytes),
 	}
 }
 
@@ -42,15 +42,15 @@ func newSharedBudget(name string, maxCallCount, maxBytes int64) sharedBudget {
 }
 
 func (w *sharedWorker) acquireLease(ctx context.Context, chosen route) (acquired lease, err error) {
-	budget, request := w.actorCalls, scheduler.Request{Key: chosen.key}
+	limits, request := w.actorCalls, scheduler.Request{Key: chosen.key}
 	request.Key.Family = 0
 	if !chosen.usesActor || chosen.isDerivation {
-		budget = w.databaseCalls
+		limits = w.databaseCalls
 	}
-	acquired.call, err = acquirePermit(ctx, budget.calls, request)
+	acquired.call, err = acquirePermit(ctx, limits.calls, request)
 	if request.Size = int64(chosen.requestBytes); err == nil && request.Size >= minReservedBytes {
-		request.IsLong = budget == w.actorCalls && request.Size >= minLongRequestBytes
-		acquired.requestBytes, err = acquirePermit(ctx, budget.requestBytes, request)
+		request.IsLong = limits == w.actorCalls && request.Size >= minLongRequestBytes
+		acquired.requestBytes, err = acquirePermit(ctx, limits.requestBytes, request)
 	}
 	if err == nil {
 		acquired.process, err = w.getProcess()

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -19,7 +19,7 @@ const (
 	resizeInterval = time.Second
 	// The newest worker is stopped after maxSparseCount checks in a row with less than
 	// sparseResidentBytes. The others then stay below two thirds of their budget.
-	sparseResidentBytes = quota.ResidentBytes * 2 / 5
+	sparseResidentBytes = budget.ResidentBytes * 2 / 5
 	maxSparseCount      = 60
 )
 

@@ -3,7 +3,7 @@ package worker
 import (
 	"cmp"
 
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 const (
@@ -27,7 +27,7 @@ type Counts struct {
 // ComputeCounts divides memoryBytes among the kinds of workers. The result exceeds it if workerCount
 // asks for that, or if it is less than one shared worker and one worker for each exclusive queue.
 func ComputeCounts(memoryBytes int64, coreCount, workerCount, actorsPerWorker int) (counts Counts) {
-	totalCount := int(memoryBytes / quota.WorkerBytes)
+	totalCount := int(memoryBytes / budget.WorkerBytes)
 	// Workers use less than half of the CPU time of a node, and fewer of them batch more calls.
 	busyCount := max(coreCount/2, 2)
 	keptCount := max(min(totalCount/2, totalCount-exclusiveQueueCount), 1)
@@ -47,5 +47,5 @@ func ComputeCounts(memoryBytes int64, coreCount, workerCount, actorsPerWorker in
 
 // GetMaxBytes returns the memory of all workers at their limits.
 func (c Counts) GetMaxBytes() int64 {
-	return int64(c.Shared+c.Dedicated+c.Exclusive) * quota.WorkerBytes
+	return int64(c.Shared+c.Dedicated+c.Exclusive) * budget.WorkerBytes
 }

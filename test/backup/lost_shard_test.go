@@ -82,7 +82,7 @@ func TestRestore_namesTheRestrictedForkThatHasLostAFlattenedLayer(t *testing.T) 
 	options := backup.RestoreOptions{Selection: getLevelName("team", lastDepth-1)}
 	require.EqualValues(t, 1, f.restoreBackup(f.admin, options).PresentCount)
 
-	message, err := (&backupapi.ExportCall{Name: options.Selection, Snapshot: model.Snapshot{Repo: model.NewRepoID(1)}}).MarshalMsg(nil)
+	message, err := (&backupapi.ExportCall{Name: options.Selection, LayerID: model.LayerID{Repo: model.NewRepoID(1)}}).MarshalMsg(nil)
 	require.NoError(t, err)
 	response, err := f.admin.CallBackupOperation(t.Context(), backupapi.ExportOperation, message, nil)
 	require.NoError(t, err)
@@ -93,7 +93,7 @@ func TestRestore_namesTheRestrictedForkThatHasLostAFlattenedLayer(t *testing.T) 
 	require.NotEmpty(t, flattened)
 	report := f.restoreBackup(interceptedCluster{f.admin, func(operation string, message []byte, forward func() error) error {
 		var call backupapi.ExportCall
-		if _, err := call.UnmarshalMsg(message); err == nil && operation == backupapi.ExportOperation && call.Snapshot == flattened[0] {
+		if _, err := call.UnmarshalMsg(message); err == nil && operation == backupapi.ExportOperation && call.LayerID == flattened[0] {
 			return &client.Error{StatusCode: http.StatusNotFound, Code: client.CodeNotFound, Message: "the version no longer exists"}
 		}
 		return forward()

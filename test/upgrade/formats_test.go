@@ -113,7 +113,7 @@ func (s formatSet) addCatalog(rows catalog.Store) {
 		s.addIf(len(maps.Collect(rows.Scan(table, table))) > 0, "table "+table)
 	}
 	stored := catalog.New(rows, 0, nil)
-	s.addIf(stored.GetRecovery().Epoch != 0 && stored.GetRecovery().Phase == catalog.Recovered, "finished recovery")
+	s.addIf(stored.GetPinRebuild().Epoch != 0 && stored.GetPinRebuild().Phase == catalog.Recovered, "finished recovery")
 	for _, extent := range stored.ListExtents(catalog.ExtentKey{}, 1000) {
 		s.addIf(extent.IsLost, "lost extent")
 	}
@@ -158,7 +158,7 @@ func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *mod
 	droppedTargets, _, err := repodb.ReadDroppedTargets(nil, dataDirectory, state.ID, 0)
 	require.NoError(t, err)
 	s.addIf(len(droppedTargets) > 0, "dropped target")
-	own, err := repodb.Load(nil, dataDirectory, state.GetSnapshot(), state.Seq)
+	own, err := repodb.Load(nil, dataDirectory, state.GetLayerID(), state.Seq)
 	require.NoError(t, err)
 	for _, pack := range own.Packs {
 		isFile := !pack.IsInline() && !pack.IsRows()

@@ -101,7 +101,7 @@ func (p *ConnectionProbe) runLoop(ctx context.Context) {
 			p.hasPassed.Store(true)
 			pause.Wait(ctx)
 		}
-		p.waitForDialProblem(ctx)
+		p.waitForDialFailure(ctx)
 		counts = p.network.GetHandshakeCounts()
 	}
 }
@@ -111,10 +111,10 @@ func (p *ConnectionProbe) compareHandshakeCounts(earlier transport.HandshakeCoun
 	return counts.Dialed > earlier.Dialed, counts.Accepted > earlier.Accepted
 }
 
-// waitForDialProblem also tells the other end of this node's dial, because either may be the cause.
-func (p *ConnectionProbe) waitForDialProblem(ctx context.Context) {
+// waitForDialFailure also tells the other end of this node's dial, because either may be the cause.
+func (p *ConnectionProbe) waitForDialFailure(ctx context.Context) {
 	select {
-	case peer := <-p.network.GetDialProblems():
+	case peer := <-p.network.GetDialFailures():
 		_, _ = requestProbeMethod.Start(p.network.Peer(peer), &empty{}).Wait(tickInterval) // The next problem repeats it.
 	case <-p.requests:
 	case <-ctx.Done():

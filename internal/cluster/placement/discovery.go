@@ -118,7 +118,7 @@ func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) err
 
 func (s *Service) handleDiscover(ctx context.Context, caller *callerInfo) (*discoverResponse, error) {
 	// Only the caller knows whether its disk is empty. It then copies the records, and otherwise stops.
-	admissionErr := s.admitNode(ctx, caller)
+	admissionErr := s.acceptNode(ctx, caller)
 	if admissionErr != nil && !errors.Is(admissionErr, errBannedCaller) {
 		return nil, admissionErr
 	}

@@ -17,7 +17,7 @@ func getReportTimeout(m *plan.Map) time.Duration {
 // livenessVotes holds, for each node, the number of replica peers that hear it minus those that do not.
 type livenessVotes map[model.NodeID]int
 
-func (v livenessVotes) addVerdicts(reachable, unreachable []model.NodeID) {
+func (v livenessVotes) addVotes(reachable, unreachable []model.NodeID) {
 	for _, peer := range reachable {
 		v[peer]++
 	}
@@ -50,7 +50,7 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 		if current.GetNode(id) == nil {
 			changed = append(changed, plan.NewNode(received.CallerInfo.Identity))
 		}
-		votes.addVerdicts(received.Reachable, received.Unreachable)
+		votes.addVotes(received.Reachable, received.Unreachable)
 	}
 	for _, previous := range current.Nodes {
 		node := previous

@@ -66,14 +66,14 @@ func (s *Service) renewKeyLeaseByMajority(ctx context.Context) {
 
 func (s *Service) runKeyLeaseExtension(ctx context.Context) {
 	for wait.Sleep(ctx, wait.GetAlignedDelay(keyLeaseExtensionInterval)) {
-		if now := time.Now(); s.keyLease.isValid(now) && s.hearsReplicaPeer() {
+		if now := time.Now(); s.keyLease.isValid(now) && s.isReplicaPeerReachable() {
 			s.renewKeyLease(now)
 		}
 	}
 }
 
-// hearsReplicaPeer does not wait for the Raft host, unlike classifyPeers.
-func (s *Service) hearsReplicaPeer() bool {
+// isReplicaPeerReachable does not wait for the Raft host, unlike classifyPeers.
+func (s *Service) isReplicaPeerReachable() bool {
 	view := s.getMap()
 	return slices.ContainsFunc(view.localShards, func(shard model.ShardID) bool {
 		return slices.ContainsFunc(view.Shards[shard].Replicas, func(peer model.NodeID) bool {

@@ -69,7 +69,7 @@ func (s *Service) handleReport(ctx context.Context, received *report) (*reportRe
 	if err != nil {
 		return nil, err
 	}
-	if err := s.admitNode(ctx, &received.CallerInfo); err != nil {
+	if err := s.acceptNode(ctx, &received.CallerInfo); err != nil {
 		return nil, err
 	}
 	reportCounter.Inc()

@@ -98,7 +98,7 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 			observed.replicas[replica.Shard] = append(observed.replicas[replica.Shard], replica)
 		}
 		if len(described.Reachable) >= len(described.Unreachable) { // Otherwise the node may be cut off itself.
-			votes.addVerdicts(described.Reachable, described.Unreachable)
+			votes.addVotes(described.Reachable, described.Unreachable)
 		}
 	}
 	for _, answer := range answers {

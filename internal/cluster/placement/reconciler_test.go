@@ -95,7 +95,7 @@ func TestService_DestroyReplica_keepsCommittedMember(t *testing.T) {
 func TestService_AdmitNode_refusesAnotherCluster(t *testing.T) {
 	s := startSystemShard(t)[0]
 	caller := &callerInfo{Identity: plan.Identity{Name: "other", Address: "other:1", StartedAt: 1}, ClusterID: "other"}
-	require.Equal(t, status.Conflict, status.GetCode(s.admitNode(t.Context(), caller)))
+	require.Equal(t, status.Conflict, status.GetCode(s.acceptNode(t.Context(), caller)))
 	_, isKnown := s.Directory.ResolveAddress(model.NewNodeID("other"))
 	require.False(t, isKnown)
 }

@@ -20,7 +20,7 @@ import (
 type recoveryRecords []recoveryRecord
 
 // admits reports whether the process node may copy r although it has data.
-func (r *recoveryRecord) admits(node plan.Identity) bool {
+func (r *recoveryRecord) allowsNode(node plan.Identity) bool {
 	return slices.Contains(r.Members, model.NewNodeID(node.Name)) || slices.Contains(r.Emptied, node)
 }
 
@@ -52,7 +52,7 @@ func (records recoveryRecords) omit(ids []string) recoveryRecords {
 // findBan returns a record that bans the disk of node, which stores the records with the sorted storedIDs, or nil.
 func (records recoveryRecords) findBan(node plan.Identity, storedIDs []string) *recoveryRecord {
 	for _, record := range records.omit(storedIDs) {
-		if !record.admits(node) {
+		if !record.allowsNode(node) {
 			return &record
 		}
 	}

@@ -27,7 +27,7 @@ func (s *Service) runNodeRound(ctx context.Context) {
 	if err != nil {
 		slog.Debug("placement report failed", "error", err)
 		hasPeerAnswered = s.discoverMap(ctx)
-		isCutOff = !hasPeerAnswered && s.hearsNoPeer()
+		isCutOff = !hasPeerAnswered && s.isEveryPeerUnreachable()
 	}
 	if err != nil && s.stopIfDuplicate(ctx) { // An empty node has only now received the map.
 		return
@@ -115,8 +115,8 @@ func (s *Service) classifyPeers(view *mapView) (reachable, unreachable []model.N
 	return reachable, unreachable
 }
 
-// hearsNoPeer is false in a cluster of one node.
-func (s *Service) hearsNoPeer() bool {
+// isEveryPeerUnreachable is false in a cluster of one node.
+func (s *Service) isEveryPeerUnreachable() bool {
 	reachable, _ := s.classifyPeers(s.getMap())
 	return len(reachable) == 0 && len(s.Directory.ListPeers()) > 0
 }
@@ -131,12 +131,12 @@ func (s *Service) isMoveWaiting(shard *plan.Shard, state multiraft.Status) bool 
 	return shard.IsMoving() && !slices.ContainsFunc(shard.Joining, isAbsent) && (slices.ContainsFunc(shard.Replicas, isAbsent) || s.isStalled(shard.ID))
 }
 
-// errBannedCaller is the result of admitNode for a caller that lacks a recovery record and is not admitted by it.
+// errBannedCaller is the result of acceptNode for a caller that lacks a recovery record and is not admitted by it.
 var errBannedCaller = status.Errorf(status.Conflict, "the caller lacks a forced recovery")
 
-// admitNode records the address of caller. It refuses a member of another cluster, a banned disk, and with
+// acceptNode records the address of caller. It refuses a member of another cluster, a banned disk, and with
 // status.NameExists a second process of one name, which could vote twice in a Raft term.
-func (s *Service) admitNode(ctx context.Context, caller *callerInfo) error {
+func (s *Service) acceptNode(ctx context.Context, caller *callerInfo) error {
 	identity := caller.Identity
 	if clusterID := s.getMap().ClusterID; clusterID != "" && caller.ClusterID != "" && clusterID != caller.ClusterID {
 		return status.Errorf(status.Conflict, "node %s belongs to cluster %s, but node %s belongs to cluster %s",
@@ -175,7 +175,7 @@ func (s *Service) checkNameUnused(ctx context.Context, identity plan.Identity, a
 	return nil
 }
 
-// stopIfDuplicate stops this node if another process of this name answers at this node's own address. admitNode does
+// stopIfDuplicate stops this node if another process of this name answers at this node's own address. acceptNode does
 // not check that, because the placement leader would have to dial every node that restarts.
 func (s *Service) stopIfDuplicate(ctx context.Context) (isDuplicate bool) {
 	if node := s.getMap().GetNode(s.self); node == nil || node.Identity == s.Identity || node.Address != s.Identity.Address {

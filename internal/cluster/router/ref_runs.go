@@ -9,14 +9,14 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 // getRefRunCache returns the large ref runs that this node has received. They are immutable and
 // named by their content, so all routers of a process share them.
 var getRefRunCache = sync.OnceValue(func() *otter.Cache[model.RefRunHash, string] {
 	return otter.Must(&otter.Options[model.RefRunHash, string]{
-		MaximumWeight: uint64(quota.RefRunCache.GetBytes()),
+		MaximumWeight: uint64(budget.RefRunCache.GetBytes()),
 		Weigher:       func(_ model.RefRunHash, data string) uint32 { return uint32(len(data)) },
 	})
 })

@@ -56,7 +56,7 @@ func (r *Router) reserveForkKey(ctx context.Context, request *shardapi.CreateReq
 // A client that extends a chain of forks in a loop uses each repository once, so no account would delay it.
 func admitLineage(ctx context.Context, parent *model.Repository) error {
 	cost := time.Duration(len(parent.State.Lineage.Ancestors)+1) * limiter.RequestCost
-	if limiter.IsCheap(cost) {
+	if limiter.IsWithinQuantum(cost) {
 		return nil
 	}
 	state := parent.GetActorState()

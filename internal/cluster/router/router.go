@@ -116,7 +116,7 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 		start := time.Now()
 		err := try(shard, node)
 		if duration := time.Since(start); duration >= timeline.MinDuration {
-			timeline.AddStage(ctx, timeline.Stage{Name: "call:" + r.directory.GetNodeName(node), Duration: duration})
+			timeline.AddStage(ctx, timeline.Span{Name: "call:" + r.directory.GetNodeName(node), Duration: duration})
 		}
 		failure := getRetryableFailure(err)
 		if failure == nil {

@@ -50,7 +50,7 @@ type Conn struct {
 // outgoingCall is completed by whoever removes it from Conn.outgoing.
 type outgoingCall struct {
 	response message
-	stages   timeline.Stages
+	spans    timeline.Spans
 	result   chan error
 	// Conn.mutex guards remainingTime.
 	remainingTime time.Duration
@@ -146,10 +146,10 @@ func (c *Conn) call(ctx context.Context, method methodSpec, request message, new
 			err = <-call.result
 		}
 	}
-	for _, stage := range call.stages {
-		timeline.AddStage(ctx, stage)
+	for _, span := range call.spans {
+		timeline.AddStage(ctx, span)
 	}
-	call.response, call.stages = nil, nil
+	call.response, call.spans = nil, nil
 	callPool.Put(call)
 	return response, err
 }
@@ -190,7 +190,7 @@ func (c *Conn) removeOutgoing(callID uint64) *outgoingCall {
 }
 
 // enqueueResponse answers an incoming call. If canWait is set, it blocks while the queue is full.
-func (c *Conn) enqueueResponse(callID uint64, response message, stages timeline.Stages, err error, canWait bool) {
+func (c *Conn) enqueueResponse(callID uint64, response message, spans timeline.Spans, err error, canWait bool) {
 	c.mutex.Lock()
 	defer c.flushAndUnlock()
 	for canWait && c.isQueueFullLocked() {
@@ -201,10 +201,10 @@ func (c *Conn) enqueueResponse(callID uint64, response message, stages timeline.
 	}
 	delete(c.incoming, callID)
 	if err == nil {
-		err = c.enqueueLocked(frameHeader{kind: kindResponse, callID: callID}, attachStages(response, stages))
+		err = c.enqueueLocked(frameHeader{kind: kindResponse, callID: callID}, attachSpans(response, spans))
 	}
 	if err != nil {
-		_ = c.enqueueLocked(frameHeader{kind: kindError, callID: callID}, attachStages(truncateError(err), stages)) // A short error always encodes.
+		_ = c.enqueueLocked(frameHeader{kind: kindError, callID: callID}, attachSpans(truncateError(err), spans)) // A short error always encodes.
 	}
 }
 

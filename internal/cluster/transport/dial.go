@@ -30,7 +30,7 @@ func (n *Network) dial(ctx context.Context, to destination, protocol string) (*s
 
 // dialWithProgress is dial with a call of onConnect before the handshake.
 func (n *Network) dialWithProgress(ctx context.Context, to destination, protocol string, onConnect func()) (stream *socket.SecureConn, err error) {
-	defer time.AfterFunc(relayDelay, func() { n.reportDialProblem(to) }).Stop()
+	defer time.AfterFunc(relayDelay, func() { n.reportDialFailure(to) }).Stop()
 	conn, err := n.openSocket(ctx, to)
 	if err == nil {
 		onConnect()
@@ -38,12 +38,12 @@ func (n *Network) dialWithProgress(ctx context.Context, to destination, protocol
 		n.reportRefusal(to, err)
 	}
 	if err != nil && ctx.Err() == nil {
-		n.reportDialProblem(to)
+		n.reportDialFailure(to)
 	}
 	return stream, err
 }
 
-// ProbeDial opens and closes a direct connection to node. Its failure is not among GetDialProblems.
+// ProbeDial opens and closes a direct connection to node. Its failure is not among GetDialFailures.
 func (n *Network) ProbeDial(ctx context.Context, node model.NodeID) error {
 	conn, err := n.openSocket(ctx, destination{node: node})
 	if err != nil {
@@ -65,11 +65,11 @@ func (n *Network) IsRefusing(ctx context.Context, node model.NodeID) bool {
 	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
-// GetDialProblems returns a channel of the connected nodes to which a dial has failed or is slow.
+// GetDialFailures returns a channel of the connected nodes to which a dial has failed or is slow.
 // It omits those that occur while an earlier one has not been received.
-func (n *Network) GetDialProblems() <-chan model.NodeID { return n.dialProblems }
+func (n *Network) GetDialFailures() <-chan model.NodeID { return n.dialProblems }
 
-func (n *Network) reportDialProblem(to destination) {
+func (n *Network) reportDialFailure(to destination) {
 	if to.isDirectToMember() && n.getPeer(to.node).isConnected() {
 		select {
 		case n.dialProblems <- to.node:

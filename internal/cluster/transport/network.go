@@ -246,7 +246,7 @@ func (n *Network) acceptConnections() {
 		handshake := handshakes.Add(func() { go conn.Close() })
 		go func() {
 			defer handshake.Remove()
-			if err := n.admitConnection(conn); err != nil {
+			if err := n.acceptConnection(conn); err != nil {
 				conn.Close()
 				slog.Debug("reject peer connection", "error", err)
 			}
@@ -254,7 +254,7 @@ func (n *Network) acceptConnections() {
 	}
 }
 
-func (n *Network) admitConnection(accepted net.Conn) error {
+func (n *Network) acceptConnection(accepted net.Conn) error {
 	exclusionCount := n.exclusionCount.Load()
 	stream, err := n.secureAccepted(accepted)
 	if err != nil {

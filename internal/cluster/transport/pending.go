@@ -45,7 +45,7 @@ func (p Pending[Response]) Wait(timeout time.Duration) (*Response, error) {
 			p.err = <-p.call.result
 			timer.Stop()
 		}
-		p.call.response, p.call.stages = nil, nil
+		p.call.response, p.call.spans = nil, nil
 		callPool.Put(p.call)
 	}
 	if p.err != nil {

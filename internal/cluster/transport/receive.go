@@ -113,7 +113,7 @@ func (call *outgoingCall) decodeResult(kind frameKind, payload []byte) (result e
 	}
 	rest, err := response.UnmarshalMsg(payload)
 	if err == nil && len(rest) > 0 {
-		_, err = call.stages.UnmarshalMsg(rest)
+		_, err = call.spans.UnmarshalMsg(rest)
 	}
 	if err != nil {
 		return status.Errorf(status.OutcomeUnknown, "decode %T: %v", response, err)

@@ -147,7 +147,7 @@ func (n *Network) serveRelay(stream *socket.SecureConn) {
 	to := destination{node: model.NodeID(binary.BigEndian.Uint64(target[:]))}
 	outgoing, err := n.openSocket(n.lifetime, to)
 	if err != nil {
-		n.reportDialProblem(to)
+		n.reportDialFailure(to)
 		return
 	}
 	defer outgoing.Close()

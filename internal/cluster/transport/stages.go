@@ -6,24 +6,24 @@ import (
 	"gitfleet/internal/support/timeline"
 )
 
-// resultWithStages is a response or error followed by the stages that its handler recorded.
+// resultWithSpans is a response or error followed by the stages that its handler recorded.
 // Release 679e562 ignores them.
-type resultWithStages struct {
+type resultWithSpans struct {
 	result msgp.Marshaler
-	stages timeline.Stages
+	spans  timeline.Spans
 }
 
-func attachStages(result msgp.Marshaler, stages timeline.Stages) msgp.Marshaler {
-	if len(stages) == 0 {
+func attachSpans(result msgp.Marshaler, spans timeline.Spans) msgp.Marshaler {
+	if len(spans) == 0 {
 		return result
 	}
-	return resultWithStages{result, stages}
+	return resultWithSpans{result, spans}
 }
 
-func (r resultWithStages) MarshalMsg(output []byte) ([]byte, error) {
+func (r resultWithSpans) MarshalMsg(output []byte) ([]byte, error) {
 	output, err := r.result.MarshalMsg(output)
 	if err != nil {
 		return output, err
 	}
-	return r.stages.MarshalMsg(output)
+	return r.spans.MarshalMsg(output)
 }

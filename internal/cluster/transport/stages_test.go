@@ -19,9 +19,9 @@ func TestCall_returnsStagesOfHandlerWithResponseOrError(t *testing.T) {
 	caller, callee := cluster.StartNetwork(t, 1), cluster.StartNetwork(t, 2)
 	method := transport.NewMethod[status.Error, status.Error](250)
 	method.Handle(callee.Mux(), func(ctx context.Context, request *status.Error) (*status.Error, error) {
-		timeline.AddStage(ctx, timeline.Stage{Name: "repeated", Duration: time.Second})
-		timeline.AddStage(ctx, timeline.Stage{Name: "short", Duration: timeline.MinDuration - 1})
-		timeline.AddStage(ctx, timeline.Stage{Name: "repeated", Duration: time.Second})
+		timeline.AddStage(ctx, timeline.Span{Name: "repeated", Duration: time.Second})
+		timeline.AddStage(ctx, timeline.Span{Name: "short", Duration: timeline.MinDuration - 1})
+		timeline.AddStage(ctx, timeline.Span{Name: "repeated", Duration: time.Second})
 		if request.Code != "" {
 			return nil, request
 		}
@@ -31,7 +31,7 @@ func TestCall_returnsStagesOfHandlerWithResponseOrError(t *testing.T) {
 		ctx := &timeline.Timeline{Context: t.Context()}
 		_, err := method.Call(ctx, caller.Peer(2), &status.Error{Code: code})
 		require.Equal(t, code, status.GetCode(err))
-		stages := slices.DeleteFunc(ctx.ListStages(), func(stage timeline.Stage) bool { return stage.Name == "connect" })
-		require.Equal(t, "repeated=2s", stages.String())
+		spans := slices.DeleteFunc(ctx.ListStages(), func(span timeline.Span) bool { return span.Name == "connect" })
+		require.Equal(t, "repeated=2s", spans.String())
 	}
 }

@@ -18,9 +18,9 @@ import (
 
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/propertytest"
-	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 )
@@ -110,11 +110,11 @@ func TestReservation_largeBodiesDoNotDelaySmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := newIdleController("")
 		first, second := controller.NewReservation(t.Context(), "a"), controller.NewReservation(t.Context(), "b")
-		require.NoError(t, first.reserveBytes(t.Context(), int64(quota.RequestBodies/3*2)))
+		require.NoError(t, first.reserveBytes(t.Context(), int64(budget.RequestBodies/3*2)))
 		require.Equal(t, status.Overloaded, status.GetCode(second.reserveBytes(t.Context(), smallBodyBytes+1)))
 		require.NoError(t, second.reserveBytes(t.Context(), smallBodyBytes))
 		first.Release()
-		require.NoError(t, second.reserveBytes(t.Context(), int64(quota.RequestBodies/3*2)))
+		require.NoError(t, second.reserveBytes(t.Context(), int64(budget.RequestBodies/3*2)))
 	})
 }
 
@@ -183,7 +183,7 @@ func TestReservation_ReadBody_slowClientsHoldNoSlotAndBoundedMemory(t *testing.T
 
 func TestReservation_BeginTransfer_closesAConnectionOfTheRepositoryWithMostTransfers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const maxTransferUnits = int(quota.Transfers / transferUnitBytes)
+		const maxTransferUnits = int(budget.Transfers / transferUnitBytes)
 		controller, limiter := newIdleController(""), connlimit.NewLimiter("test", 2*maxTransferUnits)
 		var closedCount atomic.Int32
 		capacity := min(connlimit.GetClientLimit()/2, maxTransferUnits)

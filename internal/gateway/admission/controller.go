@@ -13,8 +13,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"gitfleet/internal/limiter"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/connlimit"
-	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
 )
 
@@ -63,7 +63,7 @@ func NewController(directory string) *Controller {
 
 // NewControllerWithLimiter is NewController for a simulated node.
 func NewControllerWithLimiter(directory string, load *limiter.Limiter) *Controller {
-	bodyBytes := quota.RequestBodies.GetBytes()
+	bodyBytes := budget.RequestBodies.GetBytes()
 	return &Controller{
 		Initial:      load.Slots,
 		Continuation: limiter.NewSlotQueue(scheduler.Config{Name: "continuation", Capacity: load.GetMaxSlots(), Share: 256, MaxWaiting: 1024, Timeout: 30 * time.Second}),
@@ -77,10 +77,10 @@ func NewControllerWithLimiter(directory string, load *limiter.Limiter) *Controll
 			MaxWaiting: 1024, Timeout: 30 * time.Second,
 		}),
 		transfers: scheduler.NewQueue(scheduler.Config{
-			Name: "transfer", Capacity: min(int64(connlimit.GetClientLimit()/2), quota.Transfers.GetBytes()/transferUnitBytes), MaxWaiting: connlimit.GetClientLimit() / 8,
+			Name: "transfer", Capacity: min(int64(connlimit.GetClientLimit()/2), budget.Transfers.GetBytes()/transferUnitBytes), MaxWaiting: connlimit.GetClientLimit() / 8,
 			Timeout: 30 * time.Second, Reclaim: scheduler.PreemptLargest, Quantum: 250 * time.Millisecond,
 		}),
-		buffers: newBufferPool(directory, quota.SpooledBlocks.GetBytes(), maxBufferFileBytes),
+		buffers: newBufferPool(directory, budget.SpooledBlocks.GetBytes(), maxBufferFileBytes),
 	}
 }
 

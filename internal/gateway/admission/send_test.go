@@ -14,8 +14,8 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/propertytest"
-	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/status"
 )
 
@@ -46,7 +46,7 @@ func relayResponse(t require.TestingT, buffers *bufferPool, output io.Writer, bo
 }
 
 func newTestPool(t *testing.T) *bufferPool {
-	return newBufferPool(t.TempDir(), int64(quota.SpooledBlocks), maxBufferFileBytes)
+	return newBufferPool(t.TempDir(), int64(budget.SpooledBlocks), maxBufferFileBytes)
 }
 
 func TestReservation_RelayResponse_releasesWorkerBeforeClientReads(t *testing.T) {

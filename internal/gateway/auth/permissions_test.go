@@ -48,7 +48,7 @@ func TestClaims_NewTarget_carriesEveryIDThatCanEndItsAccess(t *testing.T) {
 	home := shardapi.Target{Name: "team/app", TokenID: claims.ID, TokenFamily: claims.Family, TokenRepo: claims.Repo, TokenExpiresAt: claims.ExpiresAt}
 	require.Equal(t, home, claims.NewTarget("team/app"))
 	granted := home
-	granted.Name, granted.TokenRepo, granted.TokenHome = "shared/granted", model.RepoID{4}, &home
+	granted.Name, granted.TokenRepo, granted.TokenRepository = "shared/granted", model.RepoID{4}, &home
 	require.Equal(t, granted, claims.NewTarget("shared/granted"))
 }
 

@@ -159,7 +159,7 @@ func (c *Claims) NewTarget(name string) shardapi.Target {
 	if granted := c.findGrant(name); !granted.IsZero() {
 		target.TokenRepo = granted
 		if c.Scope == RepositoryScope {
-			target.TokenHome = new(c.NewTarget(c.Subject))
+			target.TokenRepository = new(c.NewTarget(c.Subject))
 		}
 	}
 	return target

@@ -3,7 +3,7 @@ package diff
 import (
 	"slices"
 
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 const (
@@ -24,7 +24,7 @@ type histogram struct {
 
 // CompareHistogram returns the hunks of the histogram algorithm, with which Git merges. matchesGit is
 // false if some region has only frequent common lines, or costs too much. That region is then one hunk.
-func CompareHistogram(account *quota.Account, oldText, newText *Text) (hunks []Hunk, matchesGit bool, err error) {
+func CompareHistogram(account *budget.Account, oldText, newText *Text) (hunks []Hunk, matchesGit bool, err error) {
 	symbolCount := countSymbols(oldText, newText)
 	h := histogram{
 		oldSide: newSide(oldText), newSide: newSide(newText),

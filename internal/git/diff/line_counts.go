@@ -3,7 +3,7 @@ package diff
 import (
 	"math/bits"
 
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 // LineCounts is the result of CountChangedLines.
@@ -14,7 +14,7 @@ type LineCounts struct {
 }
 
 // CountChangedLines returns the additions and deletions of a shortest edit script. Unlike CompareLines, it is exact for any texts.
-func CountChangedLines(account *quota.Account, oldText, newText *Text) (LineCounts, error) {
+func CountChangedLines(account *budget.Account, oldText, newText *Text) (LineCounts, error) {
 	oldSymbols, newSymbols := oldText.symbols, newText.symbols
 	for len(oldSymbols) > 0 && len(newSymbols) > 0 && oldSymbols[0] == newSymbols[0] {
 		oldSymbols, newSymbols = oldSymbols[1:], newSymbols[1:]

@@ -6,7 +6,7 @@ import (
 
 	"github.com/sergi/go-diff/diffmatchpatch"
 
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 // firstSymbolRune is above the surrogates, which would not survive the library's conversions to strings.
@@ -14,7 +14,7 @@ const firstSymbolRune = 0xe000
 
 // MinimizeHunks returns a shortest edit script by Myers' algorithm, which `git diff` uses. hunks is any
 // script for the two texts. It is the result if the algorithm needs more than maxSteps.
-func MinimizeHunks(account *quota.Account, oldText, newText *Text, hunks []Hunk) ([]Hunk, error) {
+func MinimizeHunks(account *budget.Account, oldText, newText *Text, hunks []Hunk) ([]Hunk, error) {
 	oldSide, newSide := newSide(oldText), newSide(newText)
 	symbolCount := countSymbols(oldText, newText)
 	oldRunes, oldLines := oldSide.selectSharedLines(newSide, symbolCount)
@@ -97,7 +97,7 @@ func (s *side) setChanged(lines []int32, isChanged bool) {
 }
 
 // CompareLines returns the hunks of a patch that turns oldText into newText.
-func CompareLines(account *quota.Account, oldText, newText *Text) ([]Hunk, error) {
+func CompareLines(account *budget.Account, oldText, newText *Text) ([]Hunk, error) {
 	hunks, _, err := CompareHistogram(account, oldText, newText)
 	if err != nil {
 		return nil, err

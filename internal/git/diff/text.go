@@ -4,7 +4,7 @@ package diff
 import (
 	"bytes"
 
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 const (
@@ -58,7 +58,7 @@ func SplitTexts(contents ...[]byte) []*Text {
 }
 
 // ChargeTexts charges account for splitting and comparing contents. The caller uncharges chargedBytes afterwards.
-func ChargeTexts(account *quota.Account, contents ...[]byte) (chargedBytes int64, err error) {
+func ChargeTexts(account *budget.Account, contents ...[]byte) (chargedBytes int64, err error) {
 	for _, content := range contents {
 		chargedBytes += int64(len(content) + lineBytes*bytes.Count(content, []byte("\n")))
 	}

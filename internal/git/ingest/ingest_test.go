@@ -16,8 +16,8 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/prerequisite"
-	"gitfleet/internal/support/quota"
 )
 
 func newStore(t testing.TB, format object.Format) *odb.Store {
@@ -66,7 +66,7 @@ func TestIndexPack_resolvesDeltasThatPrecedeTheirBase(t *testing.T) {
 }
 
 func limitStore(t *testing.T, store *odb.Store) *odb.Store {
-	return store.WithAccount(quota.NewPool(func(int) {}).OpenAccount(t.Context()))
+	return store.WithAccount(budget.NewPool(func(int) {}).OpenAccount(t.Context()))
 }
 
 func TestIndexSmallPack_needsExclusiveForLargeResultsAndBases(t *testing.T) {
@@ -79,7 +79,7 @@ func TestIndexSmallPack_needsExclusiveForLargeResultsAndBases(t *testing.T) {
 	store := newStore(t, object.SHA1)
 	for _, data := range [][]byte{first.Encode(), second.Encode()} {
 		_, _, err := ingest.IndexSmallPack(t.Context(), limitStore(t, store), data)
-		require.ErrorIs(t, err, quota.ErrOverLimit)
+		require.ErrorIs(t, err, budget.ErrOverLimit)
 		store = gittest.PushPack(t, store, data)
 	}
 	gittest.RequireObjects(t, store, []gittest.Object{result, gittest.NewBlob([]byte("small"))})
@@ -95,7 +95,7 @@ func TestIndexSmallPack_chargesTheStoredChainOfASmallBase(t *testing.T) {
 	stored.AddOffsetDelta(gittest.EncodeDelta(size+depth, 0, "small"))
 	thin.AddRefDelta(gittest.NewBlob([]byte("small")).ID, gittest.EncodeDelta(5, 1, "!"))
 	_, _, err := ingest.IndexSmallPack(t.Context(), limitStore(t, pushLargePack(t, newStore(t, object.SHA1), stored.Encode())), thin.Encode())
-	require.ErrorIs(t, err, quota.ErrOverLimit)
+	require.ErrorIs(t, err, budget.ErrOverLimit)
 }
 
 func TestIndexLargePack_spillsTablesOfManyObjects(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 func encodeCommit(tree object.ID, parents ...object.ID) []byte {
@@ -143,7 +143,7 @@ func FuzzIndexSmallPack(f *testing.F) {
 	f.Fuzz(func(t *testing.T, entries []byte) {
 		data := pack.AppendChecksum(bytes.Clone(entries), object.SHA1)
 		index, _, err := ingest.IndexSmallPack(t.Context(), limitStore(t, store), data)
-		if errors.Is(err, pack.ErrInvalid) || errors.Is(err, quota.ErrOverLimit) {
+		if errors.Is(err, pack.ErrInvalid) || errors.Is(err, budget.ErrOverLimit) {
 			return
 		}
 		require.NoError(t, err)

@@ -7,7 +7,7 @@ import (
 
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 const (
@@ -40,7 +40,7 @@ func (m *treeMerge) mergeBlobs(path string, nodes [3]diff.Node) (id object.ID, c
 
 // mergeTexts accepts a result only if it is the same with the histogram algorithm, which `git merge`
 // uses, and with Myers' algorithm, which libgit2 and `git merge-file` use.
-func mergeTexts(account *quota.Account, contents [3][]byte) (merged []byte, conflict string, err error) {
+func mergeTexts(account *budget.Account, contents [3][]byte) (merged []byte, conflict string, err error) {
 	chargedBytes, err := diff.ChargeTexts(account, contents[:]...)
 	if err != nil {
 		return nil, "", err

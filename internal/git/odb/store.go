@@ -15,7 +15,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/spill"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 // ErrNotFound reports an object that is absent or hidden.
@@ -71,7 +71,7 @@ type Store struct {
 	packs       []*Pack
 	isVisible   func(Location) bool
 	restriction *Restriction
-	account     *quota.Account
+	account     *budget.Account
 	lookups     *lookupCache
 }
 
@@ -104,14 +104,14 @@ func (s *Store) WithVisibility(isVisible func(Location) bool) *Store {
 }
 
 // WithAccount returns a view whose reads and spaces are charged to account, which may be nil.
-func (s *Store) WithAccount(account *quota.Account) *Store {
+func (s *Store) WithAccount(account *budget.Account) *Store {
 	charged := *s
 	charged.account, charged.lookups = account, nil
 	return &charged
 }
 
 // GetAccount returns the account of the call that uses the view, or nil.
-func (s *Store) GetAccount() *quota.Account { return s.account }
+func (s *Store) GetAccount() *budget.Account { return s.account }
 
 // NewSpace returns a budget for one operation that spills beyond maxMemoryBytes.
 func (s *Store) NewSpace(maxMemoryBytes int64) *spill.Space {

@@ -125,7 +125,7 @@ func (x *indexer) scanEntry(source *scanner, position uint32) error {
 	if !entry.Kind.IsDelta() {
 		entry.Type = object.Type(entry.Kind)
 	}
-	if err := x.admitEntry(&entry); err != nil {
+	if err := x.checkEntry(&entry); err != nil {
 		return err
 	}
 	var id object.ID
@@ -139,7 +139,7 @@ func (x *indexer) scanEntry(source *scanner, position uint32) error {
 	return err
 }
 
-func (x *indexer) admitEntry(entry *Entry) error {
+func (x *indexer) checkEntry(entry *Entry) error {
 	if err := checkObjectSize(entry.Type, entry.Size); err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (x *indexer) scanDelta(source *scanner, entry *Entry) error {
 		entry.Base = uint32(1 + offset)
 		x.keptDeltas.Append(delta)
 	}
-	return x.admitEntry(entry)
+	return x.checkEntry(entry)
 }
 
 // readDeltaPrefix consumes a delta of size bytes. It returns all of it if size is at most

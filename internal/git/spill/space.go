@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/tempfile"
 )
 
@@ -39,7 +39,7 @@ type Space struct {
 	MaxMemoryBytes int64
 	MaxDiskBytes   int64
 	// Account, which may be nil, is charged for both, because a file occupies dirty pages.
-	Account *quota.Account
+	Account *budget.Account
 
 	memoryBytes atomic.Int64
 	diskBytes   atomic.Int64

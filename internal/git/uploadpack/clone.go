@@ -125,7 +125,7 @@ func (e *exchange) selectBoundaryByDifference(packCount int) (*derivedEntries, e
 }
 
 func (e *exchange) deriveEntries(tips, excludes, grafts *revwalk.Set, isCopiedWhole bool) (_ *derivedEntries, err error) {
-	derivation := &Derivation{
+	derivedKey := &DerivedPackKey{
 		FilterKind:         e.request.Filter.Kind,
 		BlobLimit:          e.request.Filter.BlobLimit,
 		AllowsOffsetDeltas: e.request.OffsetDelta,
@@ -133,16 +133,16 @@ func (e *exchange) deriveEntries(tips, excludes, grafts *revwalk.Set, isCopiedWh
 	}
 	for _, commits := range [...]*revwalk.Set{tips, excludes} {
 		for commit := range commits.All() {
-			derivation.PackCount = max(derivation.PackCount, commit.Pack+1)
+			derivedKey.PackCount = max(derivedKey.PackCount, commit.Pack+1)
 		}
 	}
-	if derivation.Excludes, err = excludes.MarshalBinary(); err != nil {
+	if derivedKey.Excludes, err = excludes.MarshalBinary(); err != nil {
 		return nil, err
 	}
-	if derivation.Tips, derivation.Grafts, err = encodeSets(tips, grafts); err != nil {
+	if derivedKey.Tips, derivedKey.Grafts, err = encodeSets(tips, grafts); err != nil {
 		return nil, err
 	}
-	derived, err := e.environment.Derive(derivation)
+	derived, err := e.environment.Derive(derivedKey)
 	if derived == nil || err != nil {
 		return nil, err
 	}

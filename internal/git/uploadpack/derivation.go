@@ -15,9 +15,9 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace protocol.FilterKind with:uint8
 
-// Derivation names the pack entries of a history that lies in the first PackCount packs
+// DerivedPackKey names the pack entries of a history that lies in the first PackCount packs
 // of a store. Its result is valid in every store that starts with the same packs.
-type Derivation struct {
+type DerivedPackKey struct {
 	PackCount int
 	// Tips, Excludes and Grafts are the parts of a revwalk.Range as encoded revwalk.Sets.
 	Tips, Excludes, Grafts         []byte
@@ -26,7 +26,7 @@ type Derivation struct {
 	AllowsOffsetDeltas, AllowsThin bool
 }
 
-// DerivedPack is the result of a Derivation: an entry for each object.
+// DerivedPack is the result of a DerivedPackKey: an entry for each object.
 type DerivedPack struct {
 	// Objects and Repeated are the encoded results of revwalk.Walker.SelectHistory.
 	Objects, Repeated []byte
@@ -55,7 +55,7 @@ const maxSharedSizeFactor = 4
 var derivedLimits = planLimits{inlineBytes: 4 << 10, segmentCount: 16}
 
 // FindSingleCommit returns the commit of a derivation that is a depth-1 clone of one commit.
-func (d *Derivation) FindSingleCommit() (commit odb.Location, found bool) {
+func (d *DerivedPackKey) FindSingleCommit() (commit odb.Location, found bool) {
 	if commits, err := d.decodeRange(); err == nil && commits.IsSingleCommit() {
 		return commits.Include[0], true
 	}
@@ -63,9 +63,9 @@ func (d *Derivation) FindSingleCommit() (commit odb.Location, found bool) {
 }
 
 // IsWholeHistory reports whether the derivation is of a clone that is not shallow.
-func (d *Derivation) IsWholeHistory() bool { return len(d.Excludes)+len(d.Grafts) == 0 }
+func (d *DerivedPackKey) IsWholeHistory() bool { return len(d.Excludes)+len(d.Grafts) == 0 }
 
-func (d *Derivation) decodeRange() (commits revwalk.Range, err error) {
+func (d *DerivedPackKey) decodeRange() (commits revwalk.Range, err error) {
 	var tips, excludes revwalk.Set
 	err = errors.Join(tips.UnmarshalBinary(d.Tips), excludes.UnmarshalBinary(d.Excludes), commits.Grafts.UnmarshalBinary(d.Grafts))
 	commits.Include, commits.Exclude = slices.Collect(tips.All()), slices.Collect(excludes.All())
@@ -75,7 +75,7 @@ func (d *Derivation) decodeRange() (commits revwalk.Range, err error) {
 // Build computes the derivation. It does not call environment.Derive. neighborPacks are results of
 // other derivations, which save time and space and do not change the entries. It calls openChangeTable,
 // which may be nil, only if IsWholeHistory is true.
-func (d *Derivation) Build(store *odb.Store, environment Environment, neighborPacks []*DerivedPack, openChangeTable revwalk.ChangeTableOpener) (*DerivedPack, error) {
+func (d *DerivedPackKey) Build(store *odb.Store, environment Environment, neighborPacks []*DerivedPack, openChangeTable revwalk.ChangeTableOpener) (*DerivedPack, error) {
 	commits, err := d.decodeRange()
 	if err != nil {
 		return nil, err

@@ -10,125 +10,6 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Derivation) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "PackCount"
-	o = append(o, 0x88, 0xa9, 0x50, 0x61, 0x63, 0x6b, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.PackCount)
-	// string "Tips"
-	o = append(o, 0xa4, 0x54, 0x69, 0x70, 0x73)
-	o = msgp.AppendBytes(o, z.Tips)
-	// string "Excludes"
-	o = append(o, 0xa8, 0x45, 0x78, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73)
-	o = msgp.AppendBytes(o, z.Excludes)
-	// string "Grafts"
-	o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x66, 0x74, 0x73)
-	o = msgp.AppendBytes(o, z.Grafts)
-	// string "FilterKind"
-	o = append(o, 0xaa, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x4b, 0x69, 0x6e, 0x64)
-	o = msgp.AppendUint8(o, uint8(z.FilterKind))
-	// string "BlobLimit"
-	o = append(o, 0xa9, 0x42, 0x6c, 0x6f, 0x62, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt64(o, z.BlobLimit)
-	// string "AllowsOffsetDeltas"
-	o = append(o, 0xb2, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74, 0x44, 0x65, 0x6c, 0x74, 0x61, 0x73)
-	o = msgp.AppendBool(o, z.AllowsOffsetDeltas)
-	// string "AllowsThin"
-	o = append(o, 0xaa, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x54, 0x68, 0x69, 0x6e)
-	o = msgp.AppendBool(o, z.AllowsThin)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Derivation) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "PackCount":
-			z.PackCount, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PackCount")
-				return
-			}
-		case "Tips":
-			z.Tips, bts, err = msgp.ReadBytesBytes(bts, z.Tips)
-			if err != nil {
-				err = msgp.WrapError(err, "Tips")
-				return
-			}
-		case "Excludes":
-			z.Excludes, bts, err = msgp.ReadBytesBytes(bts, z.Excludes)
-			if err != nil {
-				err = msgp.WrapError(err, "Excludes")
-				return
-			}
-		case "Grafts":
-			z.Grafts, bts, err = msgp.ReadBytesBytes(bts, z.Grafts)
-			if err != nil {
-				err = msgp.WrapError(err, "Grafts")
-				return
-			}
-		case "FilterKind":
-			{
-				var zb0002 uint8
-				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FilterKind")
-					return
-				}
-				z.FilterKind = protocol.FilterKind(zb0002)
-			}
-		case "BlobLimit":
-			z.BlobLimit, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "BlobLimit")
-				return
-			}
-		case "AllowsOffsetDeltas":
-			z.AllowsOffsetDeltas, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AllowsOffsetDeltas")
-				return
-			}
-		case "AllowsThin":
-			z.AllowsThin, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AllowsThin")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Derivation) Msgsize() (s int) {
-	s = 1 + 10 + msgp.IntSize + 5 + msgp.BytesPrefixSize + len(z.Tips) + 9 + msgp.BytesPrefixSize + len(z.Excludes) + 7 + msgp.BytesPrefixSize + len(z.Grafts) + 11 + msgp.Uint8Size + 10 + msgp.Int64Size + 19 + msgp.BoolSize + 11 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *DerivedPack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 10
@@ -326,5 +207,124 @@ func (z *DerivedPack) Msgsize() (s int) {
 		s += z.SharedSpools[za0002].Msgsize()
 	}
 	s += 9 + msgp.IntSize + 12 + msgp.Int64Size + 9 + msgp.ArrayHeaderSize + (len(z.PackKeys) * (16 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DerivedPackKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 8
+	// string "PackCount"
+	o = append(o, 0x88, 0xa9, 0x50, 0x61, 0x63, 0x6b, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.PackCount)
+	// string "Tips"
+	o = append(o, 0xa4, 0x54, 0x69, 0x70, 0x73)
+	o = msgp.AppendBytes(o, z.Tips)
+	// string "Excludes"
+	o = append(o, 0xa8, 0x45, 0x78, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73)
+	o = msgp.AppendBytes(o, z.Excludes)
+	// string "Grafts"
+	o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x66, 0x74, 0x73)
+	o = msgp.AppendBytes(o, z.Grafts)
+	// string "FilterKind"
+	o = append(o, 0xaa, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x4b, 0x69, 0x6e, 0x64)
+	o = msgp.AppendUint8(o, uint8(z.FilterKind))
+	// string "BlobLimit"
+	o = append(o, 0xa9, 0x42, 0x6c, 0x6f, 0x62, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendInt64(o, z.BlobLimit)
+	// string "AllowsOffsetDeltas"
+	o = append(o, 0xb2, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74, 0x44, 0x65, 0x6c, 0x74, 0x61, 0x73)
+	o = msgp.AppendBool(o, z.AllowsOffsetDeltas)
+	// string "AllowsThin"
+	o = append(o, 0xaa, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x54, 0x68, 0x69, 0x6e)
+	o = msgp.AppendBool(o, z.AllowsThin)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DerivedPackKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "PackCount":
+			z.PackCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PackCount")
+				return
+			}
+		case "Tips":
+			z.Tips, bts, err = msgp.ReadBytesBytes(bts, z.Tips)
+			if err != nil {
+				err = msgp.WrapError(err, "Tips")
+				return
+			}
+		case "Excludes":
+			z.Excludes, bts, err = msgp.ReadBytesBytes(bts, z.Excludes)
+			if err != nil {
+				err = msgp.WrapError(err, "Excludes")
+				return
+			}
+		case "Grafts":
+			z.Grafts, bts, err = msgp.ReadBytesBytes(bts, z.Grafts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grafts")
+				return
+			}
+		case "FilterKind":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FilterKind")
+					return
+				}
+				z.FilterKind = protocol.FilterKind(zb0002)
+			}
+		case "BlobLimit":
+			z.BlobLimit, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BlobLimit")
+				return
+			}
+		case "AllowsOffsetDeltas":
+			z.AllowsOffsetDeltas, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllowsOffsetDeltas")
+				return
+			}
+		case "AllowsThin":
+			z.AllowsThin, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllowsThin")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DerivedPackKey) Msgsize() (s int) {
+	s = 1 + 10 + msgp.IntSize + 5 + msgp.BytesPrefixSize + len(z.Tips) + 9 + msgp.BytesPrefixSize + len(z.Excludes) + 7 + msgp.BytesPrefixSize + len(z.Grafts) + 11 + msgp.Uint8Size + 10 + msgp.Int64Size + 19 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }

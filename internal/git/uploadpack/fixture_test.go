@@ -89,11 +89,11 @@ func (s *server) OpenExtent(extent model.Extent) (uploadpack.ExtentReader, error
 	return s.extents[extent.Node-1], nil
 }
 
-func (s *server) Derive(derivation *uploadpack.Derivation) (*uploadpack.DerivedPack, error) {
-	key, err := derivation.MarshalMsg(nil)
+func (s *server) Derive(derivedKey *uploadpack.DerivedPackKey) (*uploadpack.DerivedPack, error) {
+	key, err := derivedKey.MarshalMsg(nil)
 	require.NoError(s.t, err)
 	if s.derived[string(key)] == nil {
-		built, err := derivation.Build(s.store, s, s.neighbors, s.openChangeTable)
+		built, err := derivedKey.Build(s.store, s, s.neighbors, s.openChangeTable)
 		if err != nil {
 			return nil, err
 		}

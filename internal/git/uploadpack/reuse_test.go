@@ -140,12 +140,12 @@ func TestServe_clonesOfManyPushesAreMostlyDerived(t *testing.T) {
 	countDerivedPacks := func(revisions string, arguments ...string) int {
 		clear(s.derived)
 		s.requireClone(revisions, append(arguments, "ofs-delta")...)
-		var derivation uploadpack.Derivation
+		var derivedKey uploadpack.DerivedPackKey
 		for key := range s.derived {
-			_, err := derivation.UnmarshalMsg([]byte(key))
+			_, err := derivedKey.UnmarshalMsg([]byte(key))
 			require.NoError(t, err)
 		}
-		return derivation.PackCount
+		return derivedKey.PackCount
 	}
 	require.Equal(t, 1, countDerivedPacks("main -1", pushCommits(4, 100), "deepen 1"))
 	require.Greater(t, countDerivedPacks("main -1", pushCommits(12, 100), "deepen 1"), 8, "small pushes add up")

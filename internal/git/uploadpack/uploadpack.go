@@ -2,7 +2,7 @@
 //
 // It does not stream packs. It returns a model.Plan: ranges of stored packs, and the few
 // bytes that are stored nowhere, such as rewritten entry headers and rebuilt objects.
-// The part of a clone that lies in large packs is a Derivation, which the caller computes
+// The part of a clone that lies in large packs is a DerivedPackKey, which the caller computes
 // once for all the repositories that share those packs.
 package uploadpack
 
@@ -57,7 +57,7 @@ type Environment interface {
 	CreateExtent() (ExtentWriter, error)
 	OpenExtent(extent model.Extent) (ExtentReader, error)
 	// Derive returns the result of derivation.Build, or nil if the request has to do without.
-	Derive(derivation *Derivation) (*DerivedPack, error)
+	Derive(derivedKey *DerivedPackKey) (*DerivedPack, error)
 }
 
 // Request is the body of a git-upload-pack request.

@@ -7,7 +7,7 @@ import (
 
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 // The search from one root may cost about an eighth of a walk of the whole history, which the
@@ -25,7 +25,7 @@ type searchKey = [sha256.Size]byte
 // searches lets the requests of one process continue each other's search. A partial clone sends a
 // request for each commit that it inspects.
 var searches = otter.Must(&otter.Options[searchKey, *revwalk.HistorySearch]{
-	MaximumWeight: quota.HistorySearchCacheBytes,
+	MaximumWeight: budget.HistorySearchCacheBytes,
 	Weigher:       func(_ searchKey, search *revwalk.HistorySearch) uint32 { return uint32(search.EstimateSize()) },
 })
 

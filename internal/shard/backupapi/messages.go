@@ -32,7 +32,7 @@ var (
 	Step    = transport.NewMethod[StepCall, Empty](232)
 	Finish  = transport.NewMethod[FinishCall, Empty](233).WithTimeout(transport.WorkTimeout)
 	Release = transport.NewMethod[ReleaseCall, Empty](234).WithTimeout(transport.ShortTimeout)
-	// DescribeAncestor reads only ExportCall.Snapshot.Repo and ExportCall.Fork.
+	// DescribeAncestor reads only ExportCall.LayerID.Repo and ExportCall.Fork.
 	DescribeAncestor = transport.NewMethod[ExportCall, Ancestor](229).WithTimeout(transport.ShortTimeout)
 )
 
@@ -63,8 +63,8 @@ type ListCall struct {
 // ExportCall asks for a pinned layer or, if Name is set, for the current layer of that live repository.
 // A layer that no longer exists is status.NotFound.
 type ExportCall struct {
-	Snapshot model.Snapshot
-	Name     string
+	LayerID model.LayerID `msg:"Snapshot"`
+	Name    string
 	// Fork selects the pin that Ancestor.IsEmpty describes.
 	Fork model.RepoID `msg:",omitzero"`
 	// KnownHashes lists the parts whose Data the caller has.
@@ -74,7 +74,7 @@ type ExportCall struct {
 // ExportResponse is a layer and the record of its repository.
 type ExportResponse struct {
 	Repository model.Repository
-	Snapshot   model.Snapshot
+	LayerID    model.LayerID `msg:"Snapshot"`
 	Totals     layer.Totals
 	// Each of RefParts is an encoded layer.Contents with consecutive refs, and each of Packs an encoded layer.Pack.
 	RefParts, Packs []Part
@@ -113,7 +113,7 @@ type BeginCall struct {
 	// IsPublished is false if only forks need the repository.
 	IsPublished bool
 	// SharedVersions lists the layers of Source that forks are going to inherit.
-	SharedVersions []model.Snapshot
+	SharedVersions []model.LayerID
 }
 
 // BeginResponse answers a BeginCall.
@@ -140,7 +140,7 @@ type StepCall struct {
 	RetiredSeqs []uint64
 	Packs       []ImportedPack
 	// SharedVersion, unless it is nil, is the backed-up layer that this step completes. It stays pinned until Release.
-	SharedVersion *model.Snapshot
+	SharedVersion *model.LayerID
 	// Spools is set by the gateway, and parallels ListFileSizes.
 	Spools []model.Extent
 }
@@ -189,7 +189,7 @@ type ReleaseCall struct {
 }
 
 // FindShard implements shardapi.Routable.
-func (c *ExportCall) FindShard(int) model.ShardID { return c.Snapshot.Repo.Shard() }
+func (c *ExportCall) FindShard(int) model.ShardID { return c.LayerID.Repo.Shard() }
 
 // FindShard implements shardapi.Routable.
 func (c *BeginCall) FindShard(shardCount int) model.ShardID {

@@ -188,7 +188,7 @@ func (z *BeginCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.SharedVersions) >= int(zb0002) {
 				z.SharedVersions = (z.SharedVersions)[:zb0002]
 			} else {
-				z.SharedVersions = make([]model.Snapshot, zb0002)
+				z.SharedVersions = make([]model.LayerID, zb0002)
 			}
 			for za0002 := range z.SharedVersions {
 				bts, err = z.SharedVersions[za0002].UnmarshalMsg(bts)
@@ -434,9 +434,9 @@ func (z *ExportCall) MarshalMsg(b []byte) (o []byte, err error) {
 	if zb0001Len != 0 {
 		// string "Snapshot"
 		o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-		o, err = z.Snapshot.MarshalMsg(o)
+		o, err = z.LayerID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Snapshot")
+			err = msgp.WrapError(err, "LayerID")
 			return
 		}
 		// string "Name"
@@ -480,9 +480,9 @@ func (z *ExportCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Snapshot":
-			bts, err = z.Snapshot.UnmarshalMsg(bts)
+			bts, err = z.LayerID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Snapshot")
+				err = msgp.WrapError(err, "LayerID")
 				return
 			}
 		case "Name":
@@ -530,7 +530,7 @@ func (z *ExportCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportCall) Msgsize() (s int) {
-	s = 1 + 9 + z.Snapshot.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + z.Fork.Msgsize() + 12 + msgp.ArrayHeaderSize + (len(z.KnownHashes) * (32 * (msgp.ByteSize)))
+	s = 1 + 9 + z.LayerID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + z.Fork.Msgsize() + 12 + msgp.ArrayHeaderSize + (len(z.KnownHashes) * (32 * (msgp.ByteSize)))
 	return
 }
 
@@ -559,9 +559,9 @@ func (z *ExportResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		// string "Snapshot"
 		o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-		o, err = z.Snapshot.MarshalMsg(o)
+		o, err = z.LayerID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Snapshot")
+			err = msgp.WrapError(err, "LayerID")
 			return
 		}
 		// string "Totals"
@@ -623,9 +623,9 @@ func (z *ExportResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Snapshot":
-			bts, err = z.Snapshot.UnmarshalMsg(bts)
+			bts, err = z.LayerID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Snapshot")
+				err = msgp.WrapError(err, "LayerID")
 				return
 			}
 		case "Totals":
@@ -722,7 +722,7 @@ func (z *ExportResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportResponse) Msgsize() (s int) {
-	s = 1 + 11 + z.Repository.Msgsize() + 9 + z.Snapshot.Msgsize() + 7 + z.Totals.Msgsize() + 9 + msgp.ArrayHeaderSize
+	s = 1 + 11 + z.Repository.Msgsize() + 9 + z.LayerID.Msgsize() + 7 + z.Totals.Msgsize() + 9 + msgp.ArrayHeaderSize
 	for za0001 := range z.RefParts {
 		s += 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.RefParts[za0001].Data)
 	}
@@ -1504,7 +1504,7 @@ func (z *StepCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.SharedVersion = nil
 			} else {
 				if z.SharedVersion == nil {
-					z.SharedVersion = new(model.Snapshot)
+					z.SharedVersion = new(model.LayerID)
 				}
 				bts, err = z.SharedVersion.UnmarshalMsg(bts)
 				if err != nil {

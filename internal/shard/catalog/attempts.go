@@ -102,9 +102,9 @@ func (c *Catalog) CheckAttempt(attempt model.Attempt) error {
 	return nil
 }
 
-// AdmitAttempt returns an error if attempt is too old to be started, or if its base is in entries
+// CheckAttemptStart returns an error if attempt is too old to be started, or if its base is in entries
 // that a forced recovery dropped: findRecord would then miss its record.
-func (c *Catalog) AdmitAttempt(attempt model.Attempt) error {
+func (c *Catalog) CheckAttemptStart(attempt model.Attempt) error {
 	records := c.attempts.Records
 	if attempt.BaseIndex > c.applied || len(records) > maxAdmissionAge && attempt.BaseIndex < records[len(records)-maxAdmissionAge].Index {
 		return c.newAttemptExpiredError()

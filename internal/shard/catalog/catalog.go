@@ -40,7 +40,7 @@ type Catalog struct {
 	hasRevocations bool
 	// restoredForkIndex is the result of GetRestoredForkIndex.
 	restoredForkIndex uint64
-	recovery          Recovery
+	recovery          PinRebuild
 	observer          Observer
 }
 
@@ -144,7 +144,7 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.EndRestoreWindow != nil:
 		return c.endRestoreWindow(command)
 	case command.Derive != nil:
-		return Outcome{Err: c.recordDerivation(command.Derive)}
+		return Outcome{Err: c.recordTokenIssuance(command.Derive)}
 	case command.Resolve != nil:
 		return c.resolveAttempt(*command.Resolve)
 	case command.PutIdempotencyRecord != nil:
@@ -168,10 +168,10 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		c.trimOutbox(command.TrimOutbox)
 	case command.CreditCopies != nil:
 		c.creditCopies(command.CreditCopies)
-	case command.Recovery != nil:
-		c.advanceRecovery(command.Recovery)
-	case command.RestorePins != nil:
-		c.restorePins(command.RestorePins, command.Version)
+	case command.PinRebuild != nil:
+		c.advancePinRebuild(command.PinRebuild)
+	case command.RebuildPins != nil:
+		c.rebuildPins(command.RebuildPins, command.Version)
 	case command.RecordPins != nil:
 		c.recordPinnedAncestors(command.RecordPins)
 	case command.MarkLost != nil:

@@ -83,7 +83,7 @@ func TestPin_retainsExtentsOfItsSnapshotOnly(t *testing.T) {
 	applyNext(t, c, Command{Commit: &Commit{Repo: id, Effect: Effect{Change: model.Change{AddedExtents: []model.Extent{first}}}}})
 	addPins := &AddPins{Parent: key.Parent, Forks: []model.RepoID{key.Fork}}
 	pin := applyNext(t, c, Command{Pin: addPins}).Pins[0]
-	require.Equal(t, []model.Snapshot{{Repo: id, Seq: 1}}, pin.Lineage.Ancestors)
+	require.Equal(t, []model.LayerID{{Repo: id, Seq: 1}}, pin.Lineage.Ancestors)
 
 	compaction := model.Change{AddedExtents: []model.Extent{second}, RetiredExtents: []model.ExtentID{first.ID}}
 	applyNext(t, c, Command{Commit: &Commit{Repo: id, ExpectedSeq: 1, Effect: Effect{Change: compaction}}})
@@ -200,7 +200,7 @@ func TestCheckCommit_requiresUnchangedSettings(t *testing.T) {
 
 // A forced recovery can lose an effect and give its sequence number to another one.
 func TestPin_distinguishesEffectsWithOneSeq(t *testing.T) {
-	pinAfterEffect := func(effectID uint64) model.Snapshot {
+	pinAfterEffect := func(effectID uint64) model.LayerID {
 		c, id := newCatalogWithRepository(t)
 		applyNext(t, c, Command{Commit: &Commit{Repo: id, Effect: Effect{Change: model.Change{EffectID: effectID}}}})
 		return applyNext(t, c, Command{Pin: &AddPins{Parent: id, Forks: []model.RepoID{{2}}}}).Pins[0].Lineage.Ancestors[0]

@@ -21,7 +21,7 @@ type Checkpoint struct {
 	// Databases must be durable before the rows are stored.
 	Databases []DatabaseUpdate
 	// Unpinned lists the repositories that have lost a pinned version, each at its current Seq.
-	Unpinned []model.Snapshot
+	Unpinned []model.LayerID
 	// Released lists the repositories whose database can be removed.
 	Released []model.RepoID
 	rows     []dirtyRow
@@ -53,7 +53,7 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 		checkpoint.Databases = append(checkpoint.Databases, c.GetDatabaseUpdate(c.GetRepository(id)))
 	}
 	for id := range c.unpinned {
-		checkpoint.Unpinned = append(checkpoint.Unpinned, model.Snapshot{Repo: id, Seq: c.GetRepository(id).State.Seq})
+		checkpoint.Unpinned = append(checkpoint.Unpinned, model.LayerID{Repo: id, Seq: c.GetRepository(id).State.Seq})
 	}
 	return checkpoint
 }

@@ -103,7 +103,7 @@ func (f *parentFixture) commitExtents(addedCount, retiredCount int) {
 	}
 	f.visible = f.visible[:keptCount]
 	for ordinal := range uint64(addedCount) {
-		id := model.Stage{Index: f.GetAppliedIndex()}.NewExtentID(ordinal)
+		id := model.UploadID{Index: f.GetAppliedIndex()}.NewExtentID(ordinal)
 		f.extents[id], f.visible = &lifetime{f.seq + 1, math.MaxUint64}, append(f.visible, id)
 		change.AddedExtents = append(change.AddedExtents, model.Extent{ID: id})
 	}

@@ -67,7 +67,7 @@ type Command struct {
 	DiscardStage uint64         `msg:"ds,omitempty"`
 	Resolve      *model.Attempt `msg:"rs,omitempty"`
 	Revoke       *Revocation    `msg:"rv,omitempty"`
-	Derive       *Derivation    `msg:"dt,omitempty"`
+	Derive       *TokenIssuance `msg:"dt,omitempty"`
 	// AppendEvents adds events to the feeds of their namespaces.
 	AppendEvents []*OutboxEvent `msg:"fa,omitempty"`
 	// TrimOutbox lists the log indexes of events that their feeds have stored.
@@ -76,9 +76,9 @@ type Command struct {
 	FeedDeliveries []FeedDelivery `msg:"fd,omitempty"`
 	// CreditCopies needs cluster version 4.
 	CreditCopies *CopyCredit `msg:"qc,omitempty"`
-	// Recovery begins an epoch or advances its phase.
-	Recovery    *Recovery  `msg:"rc,omitempty"`
-	RestorePins []PinClaim `msg:"rp,omitempty"`
+	// PinRebuild begins an epoch or advances its phase.
+	PinRebuild  *PinRebuild `msg:"rc,omitempty"`
+	RebuildPins []PinClaim  `msg:"rp,omitempty"`
 	// RecordPins adds each Parent to the PinnedAncestors of its Fork.
 	RecordPins []PinClaim `msg:"ra,omitempty"`
 	// MarkLost lists published extents whose loss the operator has accepted.
@@ -92,7 +92,7 @@ type Command struct {
 	FinishReview  *HousekeepingTask `msg:"hf,omitempty"`
 	// FinishCollection states that the objects which were unreachable in this version have been removed.
 	// With Seq 0 it postpones the collection.
-	FinishCollection *model.Snapshot `msg:"hc,omitempty"`
+	FinishCollection *model.LayerID `msg:"hc,omitempty"`
 	// MarkGarbage gives a live repository a model.GarbageMark unless it has one. It needs cluster version 4.
 	MarkGarbage *model.RepoID `msg:"hm,omitempty"`
 	// MarkLostLayers sets the LostLayer of each fork. It needs cluster version 4.
@@ -162,8 +162,8 @@ type Pin struct {
 
 // LostLayer states that a forced recovery has dropped Layer, which Fork inherits.
 type LostLayer struct {
-	Fork  model.RepoID   `msg:"f"`
-	Layer model.Snapshot `msg:"l"`
+	Fork  model.RepoID  `msg:"f"`
+	Layer model.LayerID `msg:"l"`
 }
 
 // FinishFork makes a pending fork live. With Effect, that is its first effect.
@@ -236,8 +236,8 @@ type Revocation struct {
 	FailsIfKept  bool `msg:"f,omitempty"`
 }
 
-// Derivation records that the repository token Issuer obtained the token Derived by a fork.
-type Derivation struct {
+// TokenIssuance records that the repository token Issuer obtained the token Derived by a fork.
+type TokenIssuance struct {
 	Issuer    model.TokenID `msg:"i"`
 	Derived   model.TokenID `msg:"d"`
 	ExpiresAt int64         `msg:"x"`
@@ -249,17 +249,17 @@ type Restore struct {
 	TTLSeconds int64  `msg:"t,omitempty"`
 }
 
-// RecoveryPhase is the step that a shard has reached after a forced recovery.
-type RecoveryPhase uint8
+// PinRebuildPhase is the step that a shard has reached after a forced recovery.
+type PinRebuildPhase uint8
 
 // The phases, in order.
 const (
 	// RestoringRevocations refuses namespace tokens, whose revocations are being copied from other shards.
-	RestoringRevocations RecoveryPhase = iota
+	RestoringRevocations PinRebuildPhase = iota
 	// RestoredRevocations needs no work. Release 679e562 marks lost extents in it.
 	RestoredRevocations
-	// RestoringPins has every shard claim the pins of its forks.
-	RestoringPins
+	// RebuildingPins has every shard claim the pins of its forks.
+	RebuildingPins
 	// AwaitingShards waits for the other recovered shards, whose claims may also concern this one.
 	AwaitingShards
 	// ReleasingPins removes the recovery pins, and the pins whose Unpin was dropped.
@@ -267,14 +267,14 @@ const (
 	Recovered
 )
 
-// Recovery is a shard's progress in its latest epoch.
-type Recovery struct {
+// PinRebuild is a shard's progress in its latest epoch.
+type PinRebuild struct {
 	Epoch model.RecoveryEpoch `msg:"e"`
-	Phase RecoveryPhase       `msg:"p"`
+	Phase PinRebuildPhase     `msg:"p"`
 }
 
 // MayLackPins reports whether a fork may still claim a pin, or depend on a lost repository's pin.
-func (r Recovery) MayLackPins() bool { return r.Phase < ReleasingPins }
+func (r PinRebuild) MayLackPins() bool { return r.Phase < ReleasingPins }
 
 // ExtentKey names an extent that Repo has published.
 type ExtentKey struct {

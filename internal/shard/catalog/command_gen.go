@@ -427,11 +427,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Recovery == nil {
+	if z.PinRebuild == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.RestorePins == nil {
+	if z.RebuildPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
@@ -925,30 +925,30 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
-			if z.Recovery == nil {
+			if z.PinRebuild == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// map header, size 2
 				// string "e"
 				o = append(o, 0x82, 0xa1, 0x65)
-				o, err = z.Recovery.Epoch.MarshalMsg(o)
+				o, err = z.PinRebuild.Epoch.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Recovery", "Epoch")
+					err = msgp.WrapError(err, "PinRebuild", "Epoch")
 					return
 				}
 				// string "p"
 				o = append(o, 0xa1, 0x70)
-				o = msgp.AppendUint8(o, uint8(z.Recovery.Phase))
+				o = msgp.AppendUint8(o, uint8(z.PinRebuild.Phase))
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
-			for za0008 := range z.RestorePins {
-				o, err = z.RestorePins[za0008].MarshalMsg(o)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RebuildPins)))
+			for za0008 := range z.RebuildPins {
+				o, err = z.RebuildPins[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0008)
+					err = msgp.WrapError(err, "RebuildPins", za0008)
 					return
 				}
 			}
@@ -1698,7 +1698,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Derive = nil
 			} else {
 				if z.Derive == nil {
-					z.Derive = new(Derivation)
+					z.Derive = new(TokenIssuance)
 				}
 				var zb0009 uint32
 				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
@@ -1890,29 +1890,29 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if err != nil {
 					return
 				}
-				z.Recovery = nil
+				z.PinRebuild = nil
 			} else {
-				if z.Recovery == nil {
-					z.Recovery = new(Recovery)
+				if z.PinRebuild == nil {
+					z.PinRebuild = new(PinRebuild)
 				}
 				var zb0015 uint32
 				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Recovery")
+					err = msgp.WrapError(err, "PinRebuild")
 					return
 				}
 				for zb0015 > 0 {
 					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Recovery")
+						err = msgp.WrapError(err, "PinRebuild")
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "e":
-						bts, err = z.Recovery.Epoch.UnmarshalMsg(bts)
+						bts, err = z.PinRebuild.Epoch.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Recovery", "Epoch")
+							err = msgp.WrapError(err, "PinRebuild", "Epoch")
 							return
 						}
 					case "p":
@@ -1920,15 +1920,15 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							var zb0016 uint8
 							zb0016, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Recovery", "Phase")
+								err = msgp.WrapError(err, "PinRebuild", "Phase")
 								return
 							}
-							z.Recovery.Phase = RecoveryPhase(zb0016)
+							z.PinRebuild.Phase = PinRebuildPhase(zb0016)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Recovery")
+							err = msgp.WrapError(err, "PinRebuild")
 							return
 						}
 					}
@@ -1938,18 +1938,18 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0017 uint32
 			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RestorePins")
+				err = msgp.WrapError(err, "RebuildPins")
 				return
 			}
-			if cap(z.RestorePins) >= int(zb0017) {
-				z.RestorePins = (z.RestorePins)[:zb0017]
+			if cap(z.RebuildPins) >= int(zb0017) {
+				z.RebuildPins = (z.RebuildPins)[:zb0017]
 			} else {
-				z.RestorePins = make([]PinClaim, zb0017)
+				z.RebuildPins = make([]PinClaim, zb0017)
 			}
-			for za0008 := range z.RestorePins {
-				bts, err = z.RestorePins[za0008].UnmarshalMsg(bts)
+			for za0008 := range z.RebuildPins {
+				bts, err = z.RebuildPins[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0008)
+					err = msgp.WrapError(err, "RebuildPins", za0008)
 					return
 				}
 			}
@@ -2163,7 +2163,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.FinishCollection = nil
 			} else {
 				if z.FinishCollection == nil {
-					z.FinishCollection = new(model.Snapshot)
+					z.FinishCollection = new(model.LayerID)
 				}
 				bts, err = z.FinishCollection.UnmarshalMsg(bts)
 				if err != nil {
@@ -2453,14 +2453,14 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 2 + z.CreditCopies.Repo.Msgsize() + 2 + msgp.Int64Size
 	}
 	s += 3
-	if z.Recovery == nil {
+	if z.PinRebuild == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 2 + z.Recovery.Epoch.Msgsize() + 2 + msgp.Uint8Size
+		s += 1 + 2 + z.PinRebuild.Epoch.Msgsize() + 2 + msgp.Uint8Size
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0008 := range z.RestorePins {
-		s += z.RestorePins[za0008].Msgsize()
+	for za0008 := range z.RebuildPins {
+		s += z.RebuildPins[za0008].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
 	for za0009 := range z.RecordPins {
@@ -2904,84 +2904,6 @@ func (z *CopyCredit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyCredit) Msgsize() (s int) {
 	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Derivation) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "i"
-	o = append(o, 0x83, 0xa1, 0x69)
-	o, err = z.Issuer.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Issuer")
-		return
-	}
-	// string "d"
-	o = append(o, 0xa1, 0x64)
-	o, err = z.Derived.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Derived")
-		return
-	}
-	// string "x"
-	o = append(o, 0xa1, 0x78)
-	o = msgp.AppendInt64(o, z.ExpiresAt)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Derivation) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "i":
-			bts, err = z.Issuer.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Issuer")
-				return
-			}
-		case "d":
-			bts, err = z.Derived.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Derived")
-				return
-			}
-		case "x":
-			z.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ExpiresAt")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Derivation) Msgsize() (s int) {
-	s = 1 + 2 + z.Issuer.Msgsize() + 2 + z.Derived.Msgsize() + 2 + msgp.Int64Size
 	return
 }
 
@@ -3926,6 +3848,103 @@ func (z *PinKey) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PinRebuild) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "e"
+	o = append(o, 0x82, 0xa1, 0x65)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	// string "p"
+	o = append(o, 0xa1, 0x70)
+	o = msgp.AppendUint8(o, uint8(z.Phase))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PinRebuild) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "e":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "p":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Phase")
+					return
+				}
+				z.Phase = PinRebuildPhase(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PinRebuild) Msgsize() (s int) {
+	s = 1 + 2 + z.Epoch.Msgsize() + 2 + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z PinRebuildPhase) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PinRebuildPhase) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = PinRebuildPhase(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PinRebuildPhase) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Push) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -4044,103 +4063,6 @@ func (z *Push) Msgsize() (s int) {
 		s += z.Idempotency.Msgsize()
 	}
 	s += 2 + msgp.BytesPrefixSize + len(z.IdempotencyRecord)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "e"
-	o = append(o, 0x82, 0xa1, 0x65)
-	o, err = z.Epoch.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
-	}
-	// string "p"
-	o = append(o, 0xa1, 0x70)
-	o = msgp.AppendUint8(o, uint8(z.Phase))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "e":
-			bts, err = z.Epoch.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Epoch")
-				return
-			}
-		case "p":
-			{
-				var zb0002 uint8
-				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Phase")
-					return
-				}
-				z.Phase = RecoveryPhase(zb0002)
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Recovery) Msgsize() (s int) {
-	s = 1 + 2 + z.Epoch.Msgsize() + 2 + msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z RecoveryPhase) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RecoveryPhase) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = RecoveryPhase(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RecoveryPhase) Msgsize() (s int) {
-	s = msgp.Uint8Size
 	return
 }
 
@@ -4373,6 +4295,84 @@ func (z *RowBytes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RowBytes) Msgsize() (s int) {
 	s = 1 + 2 + msgp.BytesPrefixSize + len(z.Data)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TokenIssuance) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "i"
+	o = append(o, 0x83, 0xa1, 0x69)
+	o, err = z.Issuer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Issuer")
+		return
+	}
+	// string "d"
+	o = append(o, 0xa1, 0x64)
+	o, err = z.Derived.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Derived")
+		return
+	}
+	// string "x"
+	o = append(o, 0xa1, 0x78)
+	o = msgp.AppendInt64(o, z.ExpiresAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TokenIssuance) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "i":
+			bts, err = z.Issuer.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Issuer")
+				return
+			}
+		case "d":
+			bts, err = z.Derived.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Derived")
+				return
+			}
+		case "x":
+			z.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TokenIssuance) Msgsize() (s int) {
+	s = 1 + 2 + z.Issuer.Msgsize() + 2 + z.Derived.Msgsize() + 2 + msgp.Int64Size
 	return
 }
 

@@ -39,7 +39,7 @@ func (c *Catalog) publishExtents(repository *model.Repository, change *model.Cha
 }
 
 // HasLostExtent reports whether version has an extent with IsLost.
-func (c *Catalog) HasLostExtent(version model.Snapshot) bool {
+func (c *Catalog) HasLostExtent(version model.LayerID) bool {
 	for _, row := range scanRows[extentRow](&c.overlay, makeRepoKey(extentTable, version.Repo), "") {
 		if row.IsLost && row.AddedSeq <= version.Seq && (row.RetiredSeq == 0 || version.Seq < row.RetiredSeq) {
 			return true
@@ -61,7 +61,7 @@ func (c *Catalog) ListExtents(after ExtentKey, limit int) (extents []PublishedEx
 
 // IsGarbage reports whether the extent's stage is closed and the extent is not published, which is final.
 func (c *Catalog) IsGarbage(key ExtentKey) bool {
-	return c.IsStageClosed(key.Extent.Stage().Index) && getRow[extentRow](&c.overlay, makeExtentKey(key.Repo, key.Extent)) == nil
+	return c.IsStageClosed(key.Extent.UploadID().Index) && getRow[extentRow](&c.overlay, makeExtentKey(key.Repo, key.Extent)) == nil
 }
 
 // IsStageClosed reports whether the applied log has opened and closed the stage at index.

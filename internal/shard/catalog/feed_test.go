@@ -72,7 +72,7 @@ func TestFeed_distinguishesSourcesEpochsAndNamespaces(t *testing.T) {
 	}})
 	require.Equal(t, []string{"a/first", "a/other-shard", "a/recovered"}, listFeedNames(c, "a", 0))
 	_, cursor := c.GetFeedBounds("a")
-	applyNext(t, c, Command{Recovery: &Recovery{Epoch: 1}})
+	applyNext(t, c, Command{PinRebuild: &PinRebuild{Epoch: 1}})
 	require.Equal(t, status.Conflict, status.GetCode(c.CheckFeedCursor("a", cursor)))
 }
 
@@ -131,7 +131,7 @@ func TestFeed_refusesASurvivingCursorOfAnyEarlierEpoch(t *testing.T) {
 		c := New(MemoryStore{}, 0, nullObserver{})
 		applyNext(t, c, Command{Version: model.ClusterVersion4, AppendEvents: []*OutboxEvent{newOutboxEvent(1, Origin{Index: 1}, "a/b")}})
 		_, cursor := c.GetFeedBounds("a")
-		applyNext(t, c, Command{Version: model.ClusterVersion4, Recovery: &Recovery{Epoch: epoch}})
+		applyNext(t, c, Command{Version: model.ClusterVersion4, PinRebuild: &PinRebuild{Epoch: epoch}})
 		require.Equal(t, status.Conflict, status.GetCode(c.CheckFeedCursor("a", cursor)), "epoch %d", epoch)
 	}
 }

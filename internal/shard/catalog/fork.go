@@ -52,7 +52,7 @@ func newPin(parent *model.Repository) *Pin {
 		InheritedBytes: parent.InheritedBytes + parent.SizeBytes, Adoptions: state.Adoptions,
 	}
 	if state.Seq > 0 {
-		pin.Lineage.Ancestors = append(slices.Clip(state.Lineage.Ancestors), state.GetSnapshot())
+		pin.Lineage.Ancestors = append(slices.Clip(state.Lineage.Ancestors), state.GetLayerID())
 	}
 	return pin
 }

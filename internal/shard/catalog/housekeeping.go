@@ -153,14 +153,14 @@ func (c *Catalog) finishCollection(command *Command) {
 // ListRetainingForks returns up to limit of the forks that pin parent and inherit one of the versions collected of
 // ancestor, which is parent or one of its ancestors. A pin that names no layer of ancestor may have a copy of one.
 func (c *Catalog) ListRetainingForks(parent, ancestor model.RepoID, collected model.CollectedVersions, limit int) (forks []model.RepoID) {
-	isOfAncestor := func(layer model.Snapshot) bool { return layer.Repo == ancestor }
-	isCollected := func(layer model.Snapshot) bool { return isOfAncestor(layer) && collected.Contains(layer.Seq) }
+	isOfAncestor := func(layer model.LayerID) bool { return layer.Repo == ancestor }
+	isCollected := func(layer model.LayerID) bool { return isOfAncestor(layer) && collected.Contains(layer.Seq) }
 	for suffix, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, parent), "") {
 		if len(forks) >= limit {
 			break
 		}
 		key := PinKey{Fork: parseRepoID(suffix)}
-		layers := append(pin.Lineage.ListSnapshots(), model.Snapshot{Repo: parent, Seq: pin.Seq})
+		layers := append(pin.Lineage.ListLayerIDs(), model.LayerID{Repo: parent, Seq: pin.Seq})
 		if !key.IsRecoveryPin() && (slices.ContainsFunc(layers, isCollected) || !slices.ContainsFunc(layers, isOfAncestor)) {
 			forks = append(forks, key.Fork)
 		}
@@ -188,11 +188,11 @@ func (c *Catalog) reviewAfterUnpin(parent *model.Repository, pin *Pin) {
 		}
 	}
 	// The fork may have been the last reader of a layer that its parent has copied.
-	layers := parent.State.Lineage.ListSnapshots()
-	isDropped := func(layer model.Snapshot) bool {
+	layers := parent.State.Lineage.ListLayerIDs()
+	isDropped := func(layer model.LayerID) bool {
 		return layer.Repo != parent.State.ID && !slices.Contains(layers, layer)
 	}
-	if parent.Phase != model.Deleted && slices.ContainsFunc(pin.Lineage.ListSnapshots(), isDropped) && c.findPinnedSeq(parent.State.ID, pin.Seq) != pin.Seq {
+	if parent.Phase != model.Deleted && slices.ContainsFunc(pin.Lineage.ListLayerIDs(), isDropped) && c.findPinnedSeq(parent.State.ID, pin.Seq) != pin.Seq {
 		c.requestReview(parent.State.ID)
 	}
 }
@@ -233,8 +233,8 @@ func addsLayers(current, next *model.Lineage) bool {
 	if next == nil {
 		return false
 	}
-	snapshots := current.ListSnapshots()
-	return slices.ContainsFunc(next.ListSnapshots(), func(snapshot model.Snapshot) bool { return !slices.Contains(snapshots, snapshot) })
+	layerIDs := current.ListLayerIDs()
+	return slices.ContainsFunc(next.ListLayerIDs(), func(layerID model.LayerID) bool { return !slices.Contains(layerIDs, layerID) })
 }
 
 // ListRequiredLayers returns a direct claim of fork on each inherited layer that it or one of its forks reads.

@@ -17,7 +17,7 @@ func commitChangeAt(t *testing.T, c *Catalog, id model.RepoID, now int64, change
 func TestGarbageMark_pinsItsVersionUntilTheCollection(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
 	finish := func(now int64, seq uint64) {
-		applyNext(t, c, Command{Version: model.ClusterVersion3, Time: now, FinishCollection: &model.Snapshot{Repo: id, Seq: seq}})
+		applyNext(t, c, Command{Version: model.ClusterVersion3, Time: now, FinishCollection: &model.LayerID{Repo: id, Seq: seq}})
 	}
 	replaceExtent(t, c, id)
 	require.NoError(t, commitChangeAt(t, c, id, 100, model.Change{MayLeaveGarbage: true, AddedExtents: []model.Extent{{ID: model.ExtentID{2}}}, RetiredExtents: []model.ExtentID{{1}}}))
@@ -43,15 +43,15 @@ func TestGarbageMark_pinsItsVersionUntilTheCollection(t *testing.T) {
 
 func TestFrozenLineage_onlyLosesLayers(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
-	first, second := model.Snapshot{Repo: model.RepoID{2}, Seq: 1}, model.Snapshot{Repo: model.RepoID{3}, Seq: 1}
-	setAncestors := func(ancestors ...model.Snapshot) error {
+	first, second := model.LayerID{Repo: model.RepoID{2}, Seq: 1}, model.LayerID{Repo: model.RepoID{3}, Seq: 1}
+	setAncestors := func(ancestors ...model.LayerID) error {
 		return commitChangeAt(t, c, id, 1, model.Change{Lineage: &model.Lineage{Ancestors: ancestors}})
 	}
 	require.NoError(t, setAncestors(first, second))
 	applyNext(t, c, Command{Version: model.ClusterVersion3, FreezeLineage: &id})
 	require.NoError(t, setAncestors(first))
 	require.ErrorIs(t, setAncestors(first, second), ErrStale)
-	require.ErrorIs(t, setAncestors(model.Snapshot{Repo: first.Repo, Seq: 2}), ErrStale, "a later version of a kept ancestor")
+	require.ErrorIs(t, setAncestors(model.LayerID{Repo: first.Repo, Seq: 2}), ErrStale, "a later version of a kept ancestor")
 
 	task := c.ListHousekeepingTasks(HousekeepingTask{}, 0, 10)[0]
 	applyNext(t, c, Command{Version: model.ClusterVersion3, ReviewLineage: &id})
@@ -61,8 +61,8 @@ func TestFrozenLineage_onlyLosesLayers(t *testing.T) {
 
 func TestListRequiredLayers_includesWhatEarlierForksInherit(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
-	layer := model.Snapshot{Repo: model.RepoID{2}, Seq: 7}
-	require.NoError(t, commitChangeAt(t, c, id, 1, model.Change{Lineage: &model.Lineage{Ancestors: []model.Snapshot{layer}}}))
+	layer := model.LayerID{Repo: model.RepoID{2}, Seq: 7}
+	require.NoError(t, commitChangeAt(t, c, id, 1, model.Change{Lineage: &model.Lineage{Ancestors: []model.LayerID{layer}}}))
 	applyNext(t, c, Command{Pin: &AddPins{Parent: id, Forks: []model.RepoID{{3}}}})
 	require.NoError(t, commitChangeAt(t, c, id, 1, model.Change{Lineage: new(model.Lineage)}))
 	claims, isKnown := c.ListRequiredLayers(c.GetRepository(id))
@@ -71,7 +71,7 @@ func TestListRequiredLayers_includesWhatEarlierForksInherit(t *testing.T) {
 
 	applyNext(t, c, Command{Unpin: &PinKey{Parent: id, Fork: model.RepoID{3}}})
 	for index, isDirect := range []bool{true, false} {
-		applyNext(t, c, Command{RestorePins: []PinClaim{{Key: PinKey{Parent: id, Fork: model.RepoID{4, byte(index)}}, Seq: 2, IsDirect: isDirect}}})
+		applyNext(t, c, Command{RebuildPins: []PinClaim{{Key: PinKey{Parent: id, Fork: model.RepoID{4, byte(index)}}, Seq: 2, IsDirect: isDirect}}})
 		claims, isKnown = c.ListRequiredLayers(c.GetRepository(id))
 		require.Empty(t, claims)
 		require.Equal(t, isDirect, isKnown)

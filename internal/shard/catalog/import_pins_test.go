@@ -16,10 +16,10 @@ func TestImport_pinsTwoVersionsThatHaveOneSeq(t *testing.T) {
 		require.NoError(t, applyNext(t, c, Command{Version: model.ClusterVersion4, Time: 1, Import: &command}).Err)
 	}
 	applyImport(Import{ReleasesKey: true, Begins: true, Create: &model.Repository{State: model.RepoState{ID: id.Repo}, Name: "a/b", Phase: model.Importing}})
-	sources := []model.Snapshot{{Seq: 5, EffectID: 1}, {Seq: 5, EffectID: 2}}
+	sources := []model.LayerID{{Seq: 5, EffectID: 1}, {Seq: 5, EffectID: 2}}
 	var expected []model.VersionMapping
 	for index, source := range sources {
-		expected = append(expected, model.VersionMapping{Source: source, Restored: model.Snapshot{Repo: id.Repo, Seq: uint64(index + 1)}})
+		expected = append(expected, model.VersionMapping{Source: source, Restored: model.LayerID{Repo: id.Repo, Seq: uint64(index + 1)}})
 		applyImport(Import{ExpectedSeq: uint64(index), Pins: expected[index:], Effect: new(Effect)})
 	}
 	applyImport(Import{Finishes: true})

@@ -117,7 +117,7 @@ func (c *Catalog) applyImport(command *Import, now int64) error {
 
 // findImportPin returns the key at which an import pins source, and the row there. A forced recovery lets two
 // versions have one Seq. From cluster version 4, the key of the second one ends with its EffectID.
-func (c *Catalog) findImportPin(suffix string, source model.Snapshot, version model.ClusterVersion) (string, *model.VersionMapping) {
+func (c *Catalog) findImportPin(suffix string, source model.LayerID, version model.ClusterVersion) (string, *model.VersionMapping) {
 	key := appendNumber(importPinTable+suffix, source.Seq)
 	pin := getRow[model.VersionMapping](&c.overlay, key)
 	if pin == nil || pin.Source == source || version < model.ClusterVersion4 {
@@ -188,7 +188,7 @@ func (c *Catalog) expireImport(suffix string) {
 }
 
 // FindImportedVersions locates sources among the versions that a finished import with key pins. It returns nil unless it finds all.
-func (c *Catalog) FindImportedVersions(key [16]byte, sources []model.Snapshot) (versions []model.VersionMapping) {
+func (c *Catalog) FindImportedVersions(key [16]byte, sources []model.LayerID) (versions []model.VersionMapping) {
 	for nonce, row := range scanRows[importRow](&c.overlay, importTable+string(key[:]), "") {
 		if !row.IsFinished || row.IsReleased {
 			continue
@@ -207,7 +207,7 @@ func (c *Catalog) FindImportedVersions(key [16]byte, sources []model.Snapshot) (
 
 // FindRetainedVersions locates sources, which are layers of one backed-up repository, in that repository
 // itself or in holder, which may be nil. It returns nil unless one of them retains all and has lost no pack.
-func (c *Catalog) FindRetainedVersions(holder *model.Repository, sources []model.Snapshot) (versions []model.VersionMapping) {
+func (c *Catalog) FindRetainedVersions(holder *model.Repository, sources []model.LayerID) (versions []model.VersionMapping) {
 	for _, source := range sources {
 		version := model.VersionMapping{Source: source, Restored: source}
 		if len(sources) == 1 && holder != nil && holder.Origin != nil && holder.Origin.Source == source {

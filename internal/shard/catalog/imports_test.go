@@ -20,7 +20,7 @@ func TestImport_neverTakesAUsedNameAndIsFreedOnceAbandoned(t *testing.T) {
 	record := &model.Repository{State: model.RepoState{ID: id.Repo}, Name: "a/parent", Phase: model.Importing}
 	require.NoError(t, applyImport(Import{ReleasesKey: true, Begins: true, Create: record}))
 	for seq := uint64(1); seq <= versionCount; seq++ {
-		version := model.Snapshot{Repo: id.Repo, Seq: seq}
+		version := model.LayerID{Repo: id.Repo, Seq: seq}
 		step := Import{
 			ExpectedSeq: seq - 1, Pins: []model.VersionMapping{{Source: version, Restored: version}},
 			Effect: &Effect{Change: model.Change{AddedExtents: []model.Extent{{ID: model.ExtentID{byte(seq)}}}}},

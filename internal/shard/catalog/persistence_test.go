@@ -23,7 +23,7 @@ func reloadCatalog(c *Catalog) *Catalog {
 func TestRevocationsAndDerivations_surviveARestartUntilTheirExpiry(t *testing.T) {
 	c, _ := newCatalogWithRepository(t)
 	issuer, derived, namespaceToken := model.NewTokenID(1), model.NewTokenID(1), model.NewTokenID(model.SystemShard)
-	requireApplied(t, c, Command{Derive: &Derivation{Issuer: issuer, Derived: derived, ExpiresAt: 100}})
+	requireApplied(t, c, Command{Derive: &TokenIssuance{Issuer: issuer, Derived: derived, ExpiresAt: 100}})
 	requireApplied(t, c, Command{Revoke: &Revocation{Token: issuer, ExpiresAt: 100}})
 	requireApplied(t, c, Command{Revoke: &Revocation{Token: namespaceToken, ExpiresAt: 200}})
 	require.Equal(t, []model.TokenID{namespaceToken}, c.ListNamespaceRevocations(model.TokenID{}, 10))
@@ -70,7 +70,7 @@ func TestOutbox_keepsEachEventUntilItIsTrimmed(t *testing.T) {
 func TestGarbageMark_movesPastACollectionOrALostLayer(t *testing.T) {
 	for _, change := range []model.Change{{Lineage: &model.Lineage{}}, {Collection: &model.CollectionChange{FirstSeq: 1}}} {
 		c, id := newCatalogWithRepository(t)
-		inherited := &model.Lineage{Ancestors: []model.Snapshot{{Repo: model.RepoID{2}, Seq: 1}}}
+		inherited := &model.Lineage{Ancestors: []model.LayerID{{Repo: model.RepoID{2}, Seq: 1}}}
 		require.NoError(t, commitChangeAt(t, c, id, 100, model.Change{MayLeaveGarbage: true, Lineage: inherited}))
 		require.NoError(t, commitChangeAt(t, c, id, 200, change))
 		require.Equal(t, &model.GarbageMark{Seq: 2, Time: 200, LastGarbageSeq: 1}, c.GetRepository(id).GarbageMark)
@@ -95,7 +95,7 @@ func TestPinsAncestors_isFalseForAForkWithoutItsLineage(t *testing.T) {
 	requireApplied(t, c, create)
 	require.True(t, c.PinsAncestors(root))
 	require.False(t, c.PinsAncestors(fork))
-	requireApplied(t, c, Command{FinishFork: &FinishFork{Repo: fork, Pin: Pin{Lineage: model.Lineage{Ancestors: []model.Snapshot{{Repo: root, Seq: 1}}}}}})
+	requireApplied(t, c, Command{FinishFork: &FinishFork{Repo: fork, Pin: Pin{Lineage: model.Lineage{Ancestors: []model.LayerID{{Repo: root, Seq: 1}}}}}})
 	require.True(t, c.PinsAncestors(fork))
 
 	claim := PinClaim{Key: PinKey{Parent: model.RepoID{3}, Fork: fork}}

@@ -49,7 +49,7 @@ func generateCommand(random *rand.Rand, c *Catalog) Command {
 			command.Commit.ExpectedSeq = repository.State.Seq
 		}
 		change := &command.Commit.Effect.Change
-		change.AddedExtents = []model.Extent{{ID: model.Stage{Index: c.GetAppliedIndex()}.NewExtentID(0)}}
+		change.AddedExtents = []model.Extent{{ID: model.UploadID{Index: c.GetAppliedIndex()}.NewExtentID(0)}}
 		if visible := c.ListVisibleExtents(id, math.MaxInt); len(visible) > 1 {
 			change.RetiredExtents = []model.ExtentID{visible[0].ID}
 		}

@@ -16,17 +16,17 @@ import (
 // IsRecoveryPin reports whether a recovery, and not a fork, holds the pin.
 func (k PinKey) IsRecoveryPin() bool { return k.Fork.Shard() == model.SystemShard }
 
-// GetRecovery returns the progress of the last forced recovery. Without one the phase is Recovered.
-func (c *Catalog) GetRecovery() Recovery { return c.recovery }
+// GetPinRebuild returns the progress of the last forced recovery. Without one the phase is Recovered.
+func (c *Catalog) GetPinRebuild() PinRebuild { return c.recovery }
 
-func (c *Catalog) loadRecovery() Recovery {
-	if stored := getRow[Recovery](&c.overlay, recoveryKey); stored != nil {
+func (c *Catalog) loadRecovery() PinRebuild {
+	if stored := getRow[PinRebuild](&c.overlay, recoveryKey); stored != nil {
 		return *stored
 	}
-	return Recovery{Phase: Recovered}
+	return PinRebuild{Phase: Recovered}
 }
 
-func (c *Catalog) advanceRecovery(next *Recovery) {
+func (c *Catalog) advancePinRebuild(next *PinRebuild) {
 	if next.Epoch > c.recovery.Epoch {
 		c.recordFeedEpochEnd()
 	}
@@ -59,9 +59,9 @@ func (c *Catalog) recordEpoch(state *model.RepoState) {
 
 func (c *Catalog) hasPin(key PinKey) bool { return getRow[Pin](&c.overlay, makePinKey(key)) != nil }
 
-// CanRestorePin reports whether the parent of claim still exists, and has no pin of the fork, or one that
+// CanRebuildPin reports whether the parent of claim still exists, and has no pin of the fork, or one that
 // lacks the claimed version although that is retained. Only cluster version 3 has pins of several versions.
-func (c *Catalog) CanRestorePin(claim PinClaim, version model.ClusterVersion) bool {
+func (c *Catalog) CanRebuildPin(claim PinClaim, version model.ClusterVersion) bool {
 	if first := getRow[Pin](&c.overlay, makePinKey(claim.Key)); first != nil {
 		return version >= model.ClusterVersion3 && claim.Seq > 0 && !first.holdsSeq(claim.Seq) && c.RetainsVersion(claim.Key.Parent, claim.Seq)
 	}
@@ -75,10 +75,10 @@ func (c *Catalog) RetainsVersion(id model.RepoID, seq uint64) bool {
 		getRow[numberRow](&c.overlay, appendNumber(makeRepoKey(pinnedSeqTable, id), seq)) != nil)
 }
 
-// restorePins pins a lost version as seq 0, because a fork that has flattened it needs only the parent's pins.
-func (c *Catalog) restorePins(claims []PinClaim, version model.ClusterVersion) {
+// rebuildPins pins a lost version as seq 0, because a fork that has flattened it needs only the parent's pins.
+func (c *Catalog) rebuildPins(claims []PinClaim, version model.ClusterVersion) {
 	for _, claim := range claims {
-		if !c.CanRestorePin(claim, version) {
+		if !c.CanRebuildPin(claim, version) {
 			continue
 		}
 		if first := getRow[Pin](&c.overlay, makePinKey(claim.Key)); first != nil {
@@ -110,8 +110,8 @@ func (c *Catalog) listInheritedClaims(fork *model.Repository) iter.Seq[PinClaim]
 	id := fork.State.ID
 	return func(yield func(PinClaim) bool) {
 		yieldLineage := func(lineage *model.Lineage) bool {
-			return !slices.ContainsFunc(lineage.ListSnapshots(), func(snapshot model.Snapshot) bool {
-				return snapshot.Repo != id && !yield(PinClaim{Key: PinKey{Parent: snapshot.Repo, Fork: id}, Seq: snapshot.Seq})
+			return !slices.ContainsFunc(lineage.ListLayerIDs(), func(layerID model.LayerID) bool {
+				return layerID.Repo != id && !yield(PinClaim{Key: PinKey{Parent: layerID.Repo, Fork: id}, Seq: layerID.Seq})
 			})
 		}
 		if !yieldLineage(&fork.State.Lineage) || fork.PinCount == 0 {

@@ -32,7 +32,7 @@ var (
 func buildUnfinishedState(t *testing.T) (state releasedState) {
 	var added, retired model.Change
 	for ordinal := range uint64(maxCollectionSteps + 3) {
-		id := model.Stage{Shard: 1, Index: 1}.NewExtentID(ordinal)
+		id := model.UploadID{Shard: 1, Index: 1}.NewExtentID(ordinal)
 		added.AddedExtents, retired.RetiredExtents = append(added.AddedExtents, model.Extent{ID: id}), append(retired.RetiredExtents, id)
 	}
 	retired.AddedExtents = []model.Extent{keptExtent}
@@ -46,7 +46,7 @@ func buildUnfinishedState(t *testing.T) (state releasedState) {
 		{Pin: &AddPins{Parent: compactedID, Forks: []model.RepoID{fork}}},
 		{Commit: &Commit{Repo: compactedID, ExpectedSeq: 1, Effect: Effect{Change: retired}}},
 		{Unpin: &PinKey{Parent: compactedID, Fork: fork}},
-		{Recovery: &Recovery{Epoch: 7, Phase: RestoringPins}},
+		{PinRebuild: &PinRebuild{Epoch: 7, Phase: RebuildingPins}},
 		{Delete: &compactedID},
 	} {
 		command.Version = model.ClusterVersion2
@@ -58,7 +58,7 @@ func buildUnfinishedState(t *testing.T) (state releasedState) {
 			state.Rows = append(state.Rows, [2][]byte{[]byte(key), value})
 		}
 	}
-	for _, command := range []Command{{Collect: true}, {RestorePins: []PinClaim{{Key: PinKey{Parent: compactedID, Fork: fork}, Seq: 2}}}} {
+	for _, command := range []Command{{Collect: true}, {RebuildPins: []PinClaim{{Key: PinKey{Parent: compactedID, Fork: fork}, Seq: 2}}}} {
 		command.Version = model.ClusterVersion2
 		state.Entries = append(state.Entries, command.Encode())
 	}
@@ -85,7 +85,7 @@ func TestCatalog_finishesTheCollectionAndRecoveryOfRelease679e562(t *testing.T) 
 
 	c := New(store, state.Index, nullObserver{})
 	require.True(t, c.NeedsCollection())
-	require.Equal(t, Recovery{Epoch: 7, Phase: RestoringPins}, c.GetRecovery())
+	require.Equal(t, PinRebuild{Epoch: 7, Phase: RebuildingPins}, c.GetPinRebuild())
 	for _, entry := range state.Entries {
 		command, err := DecodeCommand(entry)
 		require.NoError(t, err)

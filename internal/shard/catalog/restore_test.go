@@ -39,8 +39,8 @@ func TestRestore_keepsExtentsAndVersionUntilWindowEnds(t *testing.T) {
 func TestDerive_isRefusedAfterRevocationOfIssuer(t *testing.T) {
 	c := New(MemoryStore{}, 0, nullObserver{})
 	issuer := model.TokenID{1}
-	require.NoError(t, applyNext(t, c, Command{Derive: &Derivation{Issuer: issuer, Derived: model.TokenID{2}}}).Err)
+	require.NoError(t, applyNext(t, c, Command{Derive: &TokenIssuance{Issuer: issuer, Derived: model.TokenID{2}}}).Err)
 	applyNext(t, c, Command{Revoke: &Revocation{Token: issuer}})
-	require.Equal(t, status.Unauthenticated, status.GetCode(applyNext(t, c, Command{Derive: &Derivation{Issuer: issuer, Derived: model.TokenID{3}}}).Err))
+	require.Equal(t, status.Unauthenticated, status.GetCode(applyNext(t, c, Command{Derive: &TokenIssuance{Issuer: issuer, Derived: model.TokenID{3}}}).Err))
 	require.Equal(t, []model.TokenID{{2}}, c.ListDerivedTokens(issuer, model.TokenID{}, 10))
 }

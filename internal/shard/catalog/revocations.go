@@ -37,20 +37,20 @@ func NewRevokedError(token model.TokenID) error {
 	return status.Errorf(status.Unauthenticated, "token %s was revoked", token)
 }
 
-// recordDerivation refuses a revoked issuer, so the list of its derived tokens is final after its revocation.
-func (c *Catalog) recordDerivation(derivation *Derivation) error {
-	if c.IsRevoked(derivation.Issuer) {
-		return NewRevokedError(derivation.Issuer)
+// recordTokenIssuance refuses a revoked issuer, so the list of its derived tokens is final after its revocation.
+func (c *Catalog) recordTokenIssuance(issuance *TokenIssuance) error {
+	if c.IsRevoked(issuance.Issuer) {
+		return NewRevokedError(issuance.Issuer)
 	}
-	key := derivationTable + string(derivation.Issuer[:]) + string(derivation.Derived[:])
+	key := tokenIssuanceTable + string(issuance.Issuer[:]) + string(issuance.Derived[:])
 	c.putRow(key, new(numberRow))
-	c.scheduleExpiry(derivation.ExpiresAt, key)
+	c.scheduleExpiry(issuance.ExpiresAt, key)
 	return nil
 }
 
 // ListDerivedTokens returns, in order, up to limit tokens that issuer obtained and that sort after the given one.
 func (c *Catalog) ListDerivedTokens(issuer, after model.TokenID, limit int) (tokens []model.TokenID) {
-	for suffix := range scanRows[numberRow](&c.overlay, derivationTable+string(issuer[:]), string(after[:])+"\x00") {
+	for suffix := range scanRows[numberRow](&c.overlay, tokenIssuanceTable+string(issuer[:]), string(after[:])+"\x00") {
 		tokens = append(tokens, model.TokenID([]byte(suffix)))
 		if len(tokens) == limit {
 			break

@@ -32,7 +32,7 @@ const (
 	idempotencyRecordTable = "i" // idempotency key -> idempotencyRecordRow
 	clonedTipTable         = "j" // repository id -> ClonedTips
 	importTable            = "I" // key and nonce of an import -> importRow
-	derivationTable        = "k" // issuing token id, derived token id -> numberRow (unused)
+	tokenIssuanceTable     = "k" // issuing token id, derived token id -> numberRow (unused)
 	labelTable             = "l" // KEY=VALUE, NUL, name -> numberRow (unused)
 	pushRecordTable        = "L" // repository id or zero, token id, key -> PushRecord
 	housekeepingTable      = "m" // time of a garbage mark or 0, repository id -> numberRow (log index of the last request)

@@ -94,13 +94,13 @@ func TestPin_keepsADeletedParentUntilItsLastForkIsGone(t *testing.T) {
 
 func TestPin_isNotChangedByLaterPins(t *testing.T) {
 	c, parent := newCatalogWithRepository(t)
-	lineage := &model.Lineage{Ancestors: make([]model.Snapshot, 1, 8)}
+	lineage := &model.Lineage{Ancestors: make([]model.LayerID, 1, 8)}
 	var pins []*Pin
 	for seq := range uint64(2) {
 		c.Apply(c.GetAppliedIndex()+1, &Command{Commit: &Commit{Repo: parent, ExpectedSeq: seq, Effect: Effect{Change: model.Change{Lineage: lineage}}}})
 		pins = append(pins, applyNext(t, c, Command{Pin: &AddPins{Parent: parent, Forks: []model.RepoID{{2, byte(seq)}}}}).Pins...)
 	}
-	require.Equal(t, []model.Snapshot{{}, {Repo: parent, Seq: 1}}, pins[0].Lineage.Ancestors)
+	require.Equal(t, []model.LayerID{{}, {Repo: parent, Seq: 1}}, pins[0].Lineage.Ancestors)
 }
 
 func TestCheckpoint_keepsWhatIsAppliedWhileItRuns(t *testing.T) {
@@ -127,7 +127,7 @@ func TestCheckpoint_keepsWhatIsAppliedWhileItRuns(t *testing.T) {
 
 func TestIsGarbage_isFalseUntilTheStageIsClosedWithoutTheExtent(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
-	stage := model.Stage{Shard: 1, Index: c.GetAppliedIndex() + 1, Nonce: 7}
+	stage := model.UploadID{Shard: 1, Index: c.GetAppliedIndex() + 1, Nonce: 7}
 	published, unpublished := ExtentKey{Repo: id, Extent: stage.NewExtentID(0)}, ExtentKey{Repo: id, Extent: stage.NewExtentID(1)}
 	require.False(t, c.IsGarbage(unpublished), "a follower receives an extent before it applies the stage")
 	applyNext(t, c, Command{OpenStage: stage.Nonce})

@@ -38,9 +38,9 @@ func TestRecovery_restoresUpdatePinsOnlyAtVersion3(t *testing.T) {
 		replaceExtent(t, c, id)
 		applyNext(t, c, Command{Pin: &AddPins{Parent: id, Forks: []model.RepoID{key.Fork}}})
 		replaceExtent(t, c, id)
-		applyNext(t, c, Command{Recovery: &Recovery{Epoch: 1}})
+		applyNext(t, c, Command{PinRebuild: &PinRebuild{Epoch: 1}})
 		replaceExtent(t, c, id)
-		applyNext(t, c, Command{Version: version, RestorePins: []PinClaim{{Key: key, Seq: 2}, {Key: key, Seq: 1}, {Key: key, Seq: 9}}})
+		applyNext(t, c, Command{Version: version, RebuildPins: []PinClaim{{Key: key, Seq: 2}, {Key: key, Seq: 1}, {Key: key, Seq: 9}}})
 		releaseRecoveryPins(t, c)
 		require.Equal(t, expectedSeqs, c.ListPinnedSeqs(id, 0, 10))
 	}

@@ -49,16 +49,16 @@ func TestApply_changesOfClusterVersion4DoNotAffectVersion3(t *testing.T) {
 			func(c *Catalog) bool { return getRow[feedSummary](&c.overlay, feedSummaryTable+"a") != nil },
 		},
 		"a feed event has its epoch": {
-			[]Command{{Recovery: &Recovery{Epoch: 1}}, {Commit: &Commit{Repo: parent, Event: []byte{1}}}},
+			[]Command{{PinRebuild: &PinRebuild{Epoch: 1}}, {Commit: &Commit{Repo: parent, Event: []byte{1}}}},
 			func(c *Catalog) bool { return c.ListOutbox(0, 1)[0].Event.Epoch == 1 },
 		},
 		"table J has two versions with one sequence number": {[]Command{
 			{Import: &Import{ID: importID, ReleasesKey: true, Begins: true, Create: newCreateCommand(2, "a/b", model.Importing).Create}},
-			{Import: &Import{ID: importID, Pins: []model.VersionMapping{{Source: model.Snapshot{EffectID: 1}}, {Source: model.Snapshot{EffectID: 2}}}}},
+			{Import: &Import{ID: importID, Pins: []model.VersionMapping{{Source: model.LayerID{EffectID: 1}}, {Source: model.LayerID{EffectID: 2}}}}},
 		}, func(c *Catalog) bool { return c.GetRepository(fork).PinCount == 2 }},
 		"a restored pin gets a lineage": {[]Command{
-			{Commit: &Commit{Repo: parent, Effect: Effect{Change: model.Change{Lineage: &model.Lineage{Ancestors: []model.Snapshot{{Seq: 1}}}}}}},
-			{RestorePins: []PinClaim{{Key: PinKey{Parent: parent, Fork: fork}, Seq: 1}}},
+			{Commit: &Commit{Repo: parent, Effect: Effect{Change: model.Change{Lineage: &model.Lineage{Ancestors: []model.LayerID{{Seq: 1}}}}}}},
+			{RebuildPins: []PinClaim{{Key: PinKey{Parent: parent, Fork: fork}, Seq: 1}}},
 			{Pin: &AddPins{Parent: parent, Forks: []model.RepoID{fork}, IsUpdate: true}},
 		}, func(c *Catalog) bool { return c.HasPinLineage(PinKey{Parent: parent, Fork: fork}, 1) }},
 		"restoring a fork requests a review": {[]Command{
@@ -84,9 +84,9 @@ func TestApply_changesOfClusterVersion4DoNotAffectVersion3(t *testing.T) {
 // Command.SetVersion keeps FeedDeliveries out of a command of cluster version 3.
 func TestApply_writesTableGOnlyAfterAFeedDelivery(t *testing.T) {
 	c, _ := newCatalogWithRepository(t)
-	applyNext(t, c, Command{Version: model.ClusterVersion3, Recovery: &Recovery{Epoch: 1}})
+	applyNext(t, c, Command{Version: model.ClusterVersion3, PinRebuild: &PinRebuild{Epoch: 1}})
 	require.False(t, c.HasKeptFeedsUntil(model.FeedCursor{}))
 	applyNext(t, c, Command{Version: model.ClusterVersion4, FeedDeliveries: []FeedDelivery{{Shard: 1}}})
-	applyNext(t, c, Command{Version: model.ClusterVersion4, Recovery: &Recovery{Epoch: 2}})
+	applyNext(t, c, Command{Version: model.ClusterVersion4, PinRebuild: &PinRebuild{Epoch: 2}})
 	require.True(t, c.HasKeptFeedsUntil(model.FeedCursor{Epoch: 1}))
 }

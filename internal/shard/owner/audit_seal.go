@@ -50,13 +50,13 @@ func (s *auditSealer) enterTerm(l leader) error {
 
 // needsAuditSeal reports whether beginProposal must precede command, whose Version is set.
 func needsAuditSeal(command *catalog.Command) bool {
-	return command.Version >= model.ClusterVersion5 && (command.Audit != nil || command.Expire || command.Recovery != nil)
+	return command.Version >= model.ClusterVersion5 && (command.Audit != nil || command.Expire || command.PinRebuild != nil)
 }
 
 // beginProposal sets command.SealAudit. Unless it fails, the caller calls endProposal after the proposal.
 func (s *auditSealer) beginProposal(l leader, command *catalog.Command) error {
 	now := l.getEarliestTime()
-	if command.Recovery != nil {
+	if command.PinRebuild != nil {
 		// A forced recovery can have lost the reservation, and a cursor can be that far ahead of the time.
 		now += auditReservationPeriod.Milliseconds()
 	}

@@ -93,7 +93,7 @@ func TestAuditRecord_followsTheReservationsThatAForcedRecoveryHasLost(t *testing
 	t.Parallel()
 	n := startSingleOwner(t)
 	cursor := getFutureSequence(auditReservationPeriod - time.Second)
-	requireCommand(t, n.waitForLeader(1), catalog.Command{Recovery: &catalog.Recovery{}})
+	requireCommand(t, n.waitForLeader(1), catalog.Command{PinRebuild: &catalog.PinRebuild{}})
 	require.Greater(t, n.addAuditRecord(), cursor)
 }
 

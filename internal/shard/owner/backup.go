@@ -36,24 +36,24 @@ func waitForBackupShare(ctx context.Context, message msgp.Sizer) error {
 
 // exportForBackup pins nothing. If an extent of the layer is gone before the caller has read it, the caller starts again.
 func (l leader) exportForBackup(ctx context.Context, call *backupapi.ExportCall) (*backupapi.ExportResponse, error) {
-	response := &backupapi.ExportResponse{Snapshot: call.Snapshot}
+	response := &backupapi.ExportResponse{LayerID: call.LayerID}
 	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
 		if call.Name != "" {
 			live, err := findTarget(c, &shardapi.Target{Name: call.Name})
 			if err != nil {
 				return err
 			}
-			response.Snapshot = live.State.GetSnapshot()
-		} else if !c.RetainsVersion(call.Snapshot.Repo, call.Snapshot.Seq) {
-			return status.Errorf(status.NotFound, "version %d of repository %s no longer exists", call.Snapshot.Seq, call.Snapshot.Repo)
+			response.LayerID = live.State.GetLayerID()
+		} else if !c.RetainsVersion(call.LayerID.Repo, call.LayerID.Seq) {
+			return status.Errorf(status.NotFound, "version %d of repository %s no longer exists", call.LayerID.Seq, call.LayerID.Repo)
 		}
-		response.Repository, response.HasLostPack = *c.GetRepository(response.Snapshot.Repo), c.HasLostExtent(response.Snapshot)
+		response.Repository, response.HasLostPack = *c.GetRepository(response.LayerID.Repo), c.HasLostExtent(response.LayerID)
 		return nil
 	})
-	if err != nil || response.Snapshot.Seq == 0 {
+	if err != nil || response.LayerID.Seq == 0 {
 		return response, err
 	}
-	exported, err := l.service.config.Replicas.ExportLayer(ctx, response.Snapshot, new(layer.Layer))
+	exported, err := l.service.config.Replicas.ExportLayer(ctx, response.LayerID, new(layer.Layer))
 	if status.GetCode(err) == status.NotFound && call.Name != "" {
 		return nil, status.Errorf(status.Unavailable, "%v", err) // Only a confirmed read may report a deletion.
 	} else if err != nil {
@@ -67,7 +67,7 @@ func (l leader) exportForBackup(ctx context.Context, call *backupapi.ExportCall)
 func (l leader) exportAncestor(ctx context.Context, call *backupapi.ExportCall) (*backupapi.Ancestor, error) {
 	ancestor := new(backupapi.Ancestor)
 	return ancestor, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		switch record := c.GetRepository(call.Snapshot.Repo); {
+		switch record := c.GetRepository(call.LayerID.Repo); {
 		case record == nil:
 		case record.Phase == model.Live:
 			ancestor.LiveName = record.Name
@@ -155,8 +155,8 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 func (l leader) pinImportedLineage(ctx context.Context, call *backupapi.FinishCall) error {
 	id, fork := call.Import.Repo, call.Repository
 	var claims []catalog.PinClaim
-	for _, snapshot := range fork.State.Lineage.ListSnapshots() {
-		claims = append(claims, catalog.PinClaim{Key: catalog.PinKey{Parent: snapshot.Repo, Fork: id}, Seq: snapshot.Seq, IsDirect: true})
+	for _, layerID := range fork.State.Lineage.ListLayerIDs() {
+		claims = append(claims, catalog.PinClaim{Key: catalog.PinKey{Parent: layerID.Repo, Fork: id}, Seq: layerID.Seq, IsDirect: true})
 	}
 	isPinned, err := l.pinLayers(claims)
 	switch {

@@ -10,7 +10,7 @@ import (
 func (l leader) exportRevocations(ctx context.Context, call *backupapi.Revocations) (*backupapi.Revocations, error) {
 	page := new(backupapi.Revocations)
 	return page, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		if c.GetRecovery().Phase == catalog.RestoringRevocations {
+		if c.GetPinRebuild().Phase == catalog.RestoringRevocations {
 			return errRestoringRevocations
 		}
 		page.Tokens = c.ListNamespaceRevocations(call.After, backupapi.MaxRevocations)

@@ -83,13 +83,13 @@ func TestCheckpoint_syncsDatabasesBeforeItStoresTheCatalog(t *testing.T) {
 	require.Equal(t, position, n.getReplica().GetCheckpoint())
 	n.pushCommit(target, tip)
 	require.NoError(t, n.runCheckpoint(n))
-	require.NoError(t, repodb.Verify(n.directory, n.getState(target).GetSnapshot()))
+	require.NoError(t, repodb.Verify(n.directory, n.getState(target).GetLayerID()))
 }
 
 func TestRepair_durablyReplacesADamagedDatabase(t *testing.T) {
 	owner, follower, target, _ := startWithStoredRepository(t)
 	follower.damageDatabase(target)
-	version := owner.getState(target).GetSnapshot()
+	version := owner.getState(target).GetLayerID()
 	follower.requireDurableDatabases(func() error {
 		_, err := follower.ExportRetainedLayer(t.Context(), version, new(layer.Layer))
 		return err
@@ -107,7 +107,7 @@ func TestRepair_keepsTheLogWhileAnUnreachableReplicaMayHaveTheDatabase(t *testin
 	require.Error(t, owner.runCheckpoint(owner))
 	follower.network.SetFault("")
 	waitUntil(t, func() bool { return owner.host.GetGroup(1).Checkpoint(t.Context()) == nil })
-	require.NoError(t, repodb.Verify(owner.directory, model.Snapshot{Repo: target.ID, Seq: 2}))
+	require.NoError(t, repodb.Verify(owner.directory, model.LayerID{Repo: target.ID, Seq: 2}))
 }
 
 func TestFetchSnapshot_durablyCopiesEveryDatabaseOrFails(t *testing.T) {
@@ -116,7 +116,7 @@ func TestFetchSnapshot_durablyCopiesEveryDatabaseOrFails(t *testing.T) {
 	missing := owner.createTarget("a/missing")
 	owner.pushCommit(missing, object.ID{})
 	owner.pushCommit(outdated, tip)
-	versions := []model.Snapshot{owner.getState(outdated).GetSnapshot(), owner.getState(missing).GetSnapshot()}
+	versions := []model.LayerID{owner.getState(outdated).GetLayerID(), owner.getState(missing).GetLayerID()}
 	fork := newCreateCall("a/fork")
 	fork.Request.Parent = &missing
 	requireCall(owner, shardapi.Create, fork)
@@ -162,7 +162,7 @@ func TestRepair_neverCopiesADamagedDatabase(t *testing.T) {
 	owner.damageDatabase(target)
 	path := repodb.GetPath(follower.directory, target.ID)
 	require.NoError(t, os.Remove(path))
-	_, err := follower.ExportRetainedLayer(t.Context(), owner.getState(target).GetSnapshot(), new(layer.Layer))
+	_, err := follower.ExportRetainedLayer(t.Context(), owner.getState(target).GetLayerID(), new(layer.Layer))
 	require.Equal(t, status.Unavailable, status.GetCode(err))
 	require.NoFileExists(t, path)
 }
@@ -177,7 +177,7 @@ func TestReplica_servesNoDataOfAnotherEffectWithTheSameSeq(t *testing.T) {
 	requireCall(n, shardapi.Push, push)
 	for range 2 { // The effect is first in the log, and then in the database.
 		for _, isSameEffect := range []bool{true, false} {
-			version := n.getState(target).GetSnapshot()
+			version := n.getState(target).GetLayerID()
 			if !isSameEffect {
 				version.EffectID ^= 1 << 32
 			}
@@ -191,7 +191,7 @@ func TestReplica_servesNoDataOfAnotherEffectWithTheSameSeq(t *testing.T) {
 }
 
 // appendDroppedEffects advances the database beyond version, with effects that are in no log, until it has pruned that version.
-func (n *testNode) appendDroppedEffects(version model.Snapshot) {
+func (n *testNode) appendDroppedEffects(version model.LayerID) {
 	request := &actorapi.CheckpointRequest{Repo: version.Repo, FirstSeq: version.Seq + 1}
 	for offset := range uint64(housekeeping.RecentVersionCount + 1) {
 		request.Effects = append(request.Effects, layer.Encode(&layer.Effect{ID: version.EffectID + offset + 1, ParentID: version.EffectID + offset}))
@@ -207,13 +207,13 @@ func TestDatabaseScan_replacesADatabaseFarAheadInADroppedHistory(t *testing.T) {
 	owner.pushCommit(lost, object.ID{})
 	for _, n := range []*testNode{owner, follower} {
 		require.NoError(t, n.runCheckpoint(owner))
-		n.appendDroppedEffects(owner.getState(lost).GetSnapshot())
+		n.appendDroppedEffects(owner.getState(lost).GetLayerID())
 	}
-	version := owner.getState(repairable).GetSnapshot()
+	version := owner.getState(repairable).GetLayerID()
 	follower.appendDroppedEffects(version)
-	follower.appendDroppedEffects(model.Snapshot{Repo: unwritten.ID})
+	follower.appendDroppedEffects(model.LayerID{Repo: unwritten.ID})
 
-	index := requireCommand(t, owner.waitForLeader(1), catalog.Command{Recovery: &catalog.Recovery{Epoch: 1}}).Index
+	index := requireCommand(t, owner.waitForLeader(1), catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1}}).Index
 	waitUntil(t, func() bool {
 		return follower.host.GetGroup(1).GetStatus().Applied >= index && follower.config.Replicas.IsComplete(1)
 	})
@@ -255,7 +255,7 @@ func TestFetchSnapshot_installsTheVersionsOfItsCatalog(t *testing.T) {
 			owner.takeLeadership(follower)
 			target := owner.createTarget("a/b")
 			tip := owner.pushRowExtents(target, object.ID{}, storedPushCount)
-			version := owner.getState(target).GetSnapshot()
+			version := owner.getState(target).GetLayerID()
 			require.NoError(t, owner.runCheckpoint(owner))
 			require.NoError(t, follower.runCheckpoint(owner))
 			require.NoError(t, repodb.Remove(follower.directory, target.ID))
@@ -294,9 +294,9 @@ func TestFetchSnapshot_getsALaterCheckpointIfTheSourceHasPrunedAVersion(t *testi
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	owner, follower, target, tip := startWithStoredRepository(t)
-	version, prunedIndex := owner.getState(target).GetSnapshot(), owner.getReplica().GetCheckpoint().Index
+	version, prunedIndex := owner.getState(target).GetLayerID(), owner.getReplica().GetCheckpoint().Index
 	owner.pushRowExtents(target, tip, housekeeping.RecentVersionCount)
-	latest := owner.getState(target).GetSnapshot()
+	latest := owner.getState(target).GetLayerID()
 	require.NoError(t, follower.runCheckpoint(owner))
 	follower.damageDatabase(target) // The repair makes the owner update its tables without a checkpoint.
 	_, err := follower.ExportRetainedLayer(t.Context(), latest, new(layer.Layer))
@@ -321,7 +321,7 @@ func TestFetchSnapshot_installsTheVersionsOfItsCatalogIfTheSourceIsAheadOfItsLog
 	owner, follower, target, tip := startWithStoredRepository(t)
 	owner.pushCommit(target, tip)
 	require.NoError(t, owner.runCheckpoint(owner))
-	version := owner.getState(target).GetSnapshot()
+	version := owner.getState(target).GetLayerID()
 	owner.appendDroppedEffects(version) // A repair can give the source such a file.
 	require.NoError(t, repodb.Remove(follower.directory, target.ID))
 	var install func() error
@@ -340,7 +340,7 @@ func TestFetchSnapshot_failsIfAFormerLeaderIsAheadOfItsLog(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	receiver, source, target, _ := startWithStoredRepository(t)
-	source.appendDroppedEffects(receiver.getState(target).GetSnapshot())
+	source.appendDroppedEffects(receiver.getState(target).GetLayerID())
 	require.NoError(t, repodb.Remove(receiver.directory, target.ID))
 	var err error
 	waitUntil(t, func() bool { // A dial can time out on a busy machine.
@@ -376,7 +376,7 @@ func TestCheckpoint_storesEveryBatchOfEffects(t *testing.T) {
 	target := n.createTarget("a/b")
 	const fileBytes = model.MaxInlinePackBytes - 1024
 	n.pushRandomFiles(target, object.ID{}, (5<<20)/fileBytes, fileBytes) // A batch has 4 MiB.
-	version := n.getState(target).GetSnapshot()
+	version := n.getState(target).GetLayerID()
 	require.NoError(t, n.runCheckpoint(n))
 	require.NoError(t, repodb.Verify(n.directory, version))
 }

@@ -18,7 +18,7 @@ func TestRevocation_reachesEveryPageAndLevelOfDerivedTokens(t *testing.T) {
 	var tokens []model.TokenID
 	deriveToken := func(issuer model.TokenID) status.Code {
 		tokens = append(tokens, model.NewTokenID(1))
-		return getCallCode(n, recordDerivationMethod, &derivationCall{Derivation: catalog.Derivation{Issuer: issuer, Derived: tokens[len(tokens)-1]}})
+		return getCallCode(n, recordTokenIssuanceMethod, &tokenIssuanceCall{Derivation: catalog.TokenIssuance{Issuer: issuer, Derived: tokens[len(tokens)-1]}})
 	}
 	for range derivedTokenPageSize + 1 {
 		require.Empty(t, deriveToken(issuer))

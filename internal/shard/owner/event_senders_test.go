@@ -22,7 +22,7 @@ func TestAppendEvents_refusesADelayedEventThatASecondRecoveryDropped(t *testing.
 		return getError(callNode(n, appendEventsMethod, call))
 	}
 	require.NoError(t, appendEvent(1, 5, "a/first"))
-	requireCommand(t, l, catalog.Command{Recovery: &catalog.Recovery{Epoch: 2, Phase: catalog.Recovered}})
+	requireCommand(t, l, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 2, Phase: catalog.Recovered}})
 	require.NoError(t, appendEvent(2, 7, "a/recovered"))
 	require.Equal(t, status.Conflict, status.GetCode(appendEvent(1, 6, "a/dropped")))
 

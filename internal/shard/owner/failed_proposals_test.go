@@ -36,7 +36,7 @@ func startTwoRefusingShards(t *testing.T, field string) (first, second leader) {
 	return firstNode.waitForLeader(1), secondNode.waitForLeader(2)
 }
 
-func newForkRecord(parent model.RepoID, layers ...model.Snapshot) model.Repository {
+func newForkRecord(parent model.RepoID, layers ...model.LayerID) model.Repository {
 	return model.Repository{ParentID: parent, State: model.RepoState{Lineage: model.Lineage{Ancestors: layers}}}
 }
 
@@ -69,10 +69,10 @@ func TestReleaseAncestors_keepsThePinOnTheParentUnlessEveryStepSucceeds(t *testi
 			switch obstacle {
 			case "fork of unknown lineage":
 				child := addRecord(t, forks, newForkRecord(fork))
-				requireCommand(t, forks, catalog.Command{RestorePins: []catalog.PinClaim{{Key: catalog.PinKey{Parent: fork, Fork: child}}}})
+				requireCommand(t, forks, catalog.Command{RebuildPins: []catalog.PinClaim{{Key: catalog.PinKey{Parent: fork, Fork: child}}}})
 			case "running recovery":
 				addRecord(t, forks, model.Repository{ParentID: fork, Phase: model.PendingFork}) // The recovery waits for it.
-				requireCommand(t, forks, catalog.Command{Recovery: &catalog.Recovery{Epoch: 1, Phase: catalog.RestoringPins}})
+				requireCommand(t, forks, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1, Phase: catalog.RebuildingPins}})
 			}
 			requireCommand(t, ancestors, catalog.Command{Delete: &parent})
 			t.Log(forks.reviewLineage(getRecord(t, forks, fork)))
@@ -139,7 +139,7 @@ func TestCopyRevocations_doesNotRelyOnASourceThatIsRestoringItsOwn(t *testing.T)
 		case call.After.IsZero():
 			return &revocationsResponse{Tokens: slices.Repeat([]model.TokenID{token}, revocationPageSize)}, nil
 		}
-		return &revocationsResponse{Recovery: catalog.Recovery{Phase: catalog.Recovered}}, nil
+		return &revocationsResponse{Recovery: catalog.PinRebuild{Phase: catalog.Recovered}}, nil
 	})
 	require.NoError(t, l.copyRevocations(t.Context(), 2), "the first page may have been incomplete")
 	require.True(t, queryCatalog(t, l, func(c *catalog.Catalog) bool { return c.IsRevoked(token) }))

@@ -20,7 +20,7 @@ func TestTranslateFeedCursor_requiresEveryDeliveryOfEveryShard(t *testing.T) {
 		requireCommand(t, feed, catalog.Command{AppendEvents: []*catalog.OutboxEvent{event}})
 		requireCommand(t, source, catalog.Command{FeedDeliveries: []catalog.FeedDelivery{{Shard: 1, Cursor: delivered}}})
 		const epoch model.RecoveryEpoch = 7
-		requireCommand(t, feed, catalog.Command{Recovery: &catalog.Recovery{Epoch: epoch}})
+		requireCommand(t, feed, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: epoch}})
 		feed.term = epoch.GetFirstTerm()
 
 		for position, isValid := range []bool{isKept, isKept, false} {

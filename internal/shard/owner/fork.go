@@ -36,7 +36,7 @@ func (l leader) createFork(ctx context.Context, call *shardapi.CreateCall, repos
 	if err != nil || response.Result != nil {
 		return response, err
 	}
-	if err := l.sendDerivation(ctx, request, repository); err != nil {
+	if err := l.sendTokenIssuance(ctx, request, repository); err != nil {
 		return nil, err
 	}
 	pinned, err := router.Call(ctx, l.service.router, pinMethod, &pinCall{Key: catalog.PinKey{Parent: request.Parent.ID, Fork: id}})
@@ -110,7 +110,7 @@ func (l leader) checkFork(ctx context.Context, call *checkForkCall) (*checkForkR
 	response := new(checkForkResponse)
 	return response, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
 		fork := c.GetRepository(call.Fork)
-		if fork == nil && c.GetRecovery().MayLackPins() {
+		if fork == nil && c.GetPinRebuild().MayLackPins() {
 			return status.Errorf(status.Unavailable, "forks of %s may depend on its pin until shard %d has finished its recovery", call.Fork, l.shard.id)
 		}
 		response.Released = catalog.IsReleased(fork)

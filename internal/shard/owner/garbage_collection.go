@@ -63,7 +63,7 @@ func (l leader) runHousekeepingTask(task catalog.HousekeepingTask) error {
 	case err != nil:
 	case task.MarkTime > 0 && repository != nil && repository.Phase == model.Live:
 		if _, err = l.collectGarbage(l.ctx, task.Repo, false, nil); err != nil { // The cause may be permanent.
-			_, err = l.propose(&catalog.Command{FinishCollection: &model.Snapshot{Repo: task.Repo}})
+			_, err = l.propose(&catalog.Command{FinishCollection: &model.LayerID{Repo: task.Repo}})
 			err = cmp.Or(err, l.markGarbage(task.Repo))
 		}
 	case task.MarkTime > 0 || repository != nil && repository.Phase == model.PendingFork: // A later round runs the task.
@@ -188,7 +188,7 @@ func (l leader) attemptCollection(id model.RepoID, isImmediate bool, requester *
 		return nil, err
 	}
 	if (collection.MarkSeq > 0 || collection.HasExpiredMark) && current.GarbageMark != nil {
-		_, err = l.propose(&catalog.Command{FinishCollection: &model.Snapshot{Repo: id, Seq: collection.MarkSeq}})
+		_, err = l.propose(&catalog.Command{FinishCollection: &model.LayerID{Repo: id, Seq: collection.MarkSeq}})
 	}
 	if needsMark && err == nil {
 		err = l.markGarbage(id)

@@ -33,7 +33,7 @@ func (l leader) exchangeIdempotencyRecord(ctx context.Context, call *shardapi.Id
 }
 
 func (l leader) putIdempotencyRecord(ctx context.Context, target *shardapi.Target, call *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {
-	if err := l.admitWrite(ctx, func(c *catalog.Catalog) error { return l.checkIdempotencyLimit(c, target, &call.Idempotency) }); err != nil {
+	if err := l.checkWrite(ctx, func(c *catalog.Catalog) error { return l.checkIdempotencyLimit(c, target, &call.Idempotency) }); err != nil {
 		return nil, err
 	}
 	if err := l.checkSpaceForAudit(call.Audit); err != nil {

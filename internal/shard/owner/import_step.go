@@ -20,9 +20,9 @@ func (l leader) commitImportStep(ctx context.Context, call *backupapi.StepCall) 
 	if err := cmp.Or(l.service.config.Disk.CheckOwnerSpace(diskspace.MinForWrites), waitForBackupShare(ctx, call)); err != nil {
 		return nil, err
 	}
-	snapshot := model.Snapshot{Repo: call.Import.Repo, Seq: call.Seq, EffectID: call.EffectID}
+	layerID := model.LayerID{Repo: call.Import.Repo, Seq: call.Seq, EffectID: call.EffectID}
 	repository, err := l.getImportingRepository(ctx, call.Import)
-	if err != nil || repository.State.GetSnapshot() == snapshot {
+	if err != nil || repository.State.GetLayerID() == layerID {
 		return nil, err
 	}
 	if call.Seq != repository.State.Seq+1 {
@@ -30,11 +30,11 @@ func (l leader) commitImportStep(ctx context.Context, call *backupapi.StepCall) 
 	}
 	command := &catalog.Import{ID: call.Import, ExpectedSeq: repository.State.Seq}
 	if call.SharedVersion != nil {
-		command.Pins = []model.VersionMapping{{Source: *call.SharedVersion, Restored: snapshot}}
+		command.Pins = []model.VersionMapping{{Source: *call.SharedVersion, Restored: layerID}}
 	}
 	var files []model.Extent
 	if len(call.Spools) > 0 {
-		s, err := l.openStage(snapshot.Repo)
+		s, err := l.openStage(layerID.Repo)
 		if err != nil {
 			return nil, err
 		}
@@ -49,9 +49,9 @@ func (l leader) commitImportStep(ctx context.Context, call *backupapi.StepCall) 
 		}
 		command.Stage, files = s.id.Index, s.extents
 	}
-	command.Effect = newImportEffect(call, snapshot, repository.State.EffectID, files)
+	command.Effect = newImportEffect(call, layerID, repository.State.EffectID, files)
 	command.Effect.Change.RetiredExtents, err = replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []model.ExtentID {
-		return c.ListExtentsAddedAt(snapshot.Repo, call.RetiredSeqs)
+		return c.ListExtentsAddedAt(layerID.Repo, call.RetiredSeqs)
 	})
 	if err == nil {
 		_, err = l.propose(&catalog.Command{Import: command})
@@ -78,7 +78,7 @@ func (s *stage) replicateSpools(ctx context.Context, call *backupapi.StepCall) e
 }
 
 // newImportEffect returns the effect that produces snapshot. files parallels call.ListFileSizes.
-func newImportEffect(call *backupapi.StepCall, snapshot model.Snapshot, parentID uint64, files []model.Extent) *catalog.Effect {
+func newImportEffect(call *backupapi.StepCall, layerID model.LayerID, parentID uint64, files []model.Extent) *catalog.Effect {
 	logged := &catalog.Effect{Change: model.Change{EffectID: call.EffectID, SizeBytes: call.SizeBytes, AddedExtents: files}}
 	effect := &layer.Effect{
 		ID: call.EffectID, ParentID: parentID, Time: time.Now().UnixMilli(), Totals: call.Totals, CopiedRefs: call.Refs, RetiredPacks: call.Ordinals,
@@ -91,7 +91,7 @@ func newImportEffect(call *backupapi.StepCall, snapshot model.Snapshot, parentID
 		case imported.FileBytes > 0:
 			added.DataExtent = &files[0]
 		case imported.IsRows:
-			added.DataExtent = new(model.NewRowExtent(snapshot, uint8(len(logged.Rows)), int64(len(imported.Data))))
+			added.DataExtent = new(model.NewRowExtent(layerID, uint8(len(logged.Rows)), int64(len(imported.Data))))
 			logged.Rows = append(logged.Rows, catalog.RowBytes{Data: imported.Data})
 		default:
 			added.Data = imported.Data

@@ -68,7 +68,7 @@ func (s ancestorStates) isRestrictionExpired(lineage *model.Lineage, expiredCoun
 		return false
 	}
 	sourceID := lineage.Ancestors[lineage.RestrictedCount-1].Repo
-	return slices.ContainsFunc(lineage.Ancestors[lineage.RestrictedCount:expiredCount], func(expired model.Snapshot) bool {
+	return slices.ContainsFunc(lineage.Ancestors[lineage.RestrictedCount:expiredCount], func(expired model.LayerID) bool {
 		source, state := s[sourceID], s[expired.Repo]
 		return source != nil && state != nil &&
 			(slices.Contains(state.PinnedRepos, sourceID) || source.CreatedAt != 0 && state.CreatedAt > source.CreatedAt+marginMilliseconds)

@@ -56,7 +56,7 @@ func TestSetInheritedRetention_listsWhatAFlattenedAncestorDropped(t *testing.T) 
 	request := &actorapi.StageRequest{ClusterVersion: model.ClusterVersion4}
 	l.setInheritedRetention(t.Context(), request, flattened, nil, 0)
 	// Seq 1 precedes the repository's own deletion.
-	inherited, err := l.listFormerTargets(t.Context(), &checkLayerCall{Layer: model.Snapshot{Repo: flattened.State.ID, Seq: 1}})
+	inherited, err := l.listFormerTargets(t.Context(), &checkLayerCall{Layer: model.LayerID{Repo: flattened.State.ID, Seq: 1}})
 	require.NoError(t, err)
 	for _, targets := range []*model.TargetList{request.FormerTargets[1], inherited} {
 		require.Contains(t, []*model.TargetList{{IDs: []object.ID{commit}}, {IsUnknown: true}}, targets, "the list is unknown if a call of the flattening timed out")
@@ -72,12 +72,12 @@ func TestSetInheritedRetention_expiresNoLayerDuringTheRetentionOfARestore(t *tes
 	require.NoError(t, err)
 	_, err = l.finishImport(t.Context(), &backupapi.FinishCall{Import: *begun.Import, Repository: &model.Repository{Origin: new(model.VersionMapping)}})
 	require.NoError(t, err)
-	root, expired, restored := model.Snapshot{Repo: model.NewRepoID(1)}, model.Snapshot{Repo: addRecord(t, l, model.Repository{})}, model.Snapshot{Repo: begun.Import.Repo}
+	root, expired, restored := model.LayerID{Repo: model.NewRepoID(1)}, model.LayerID{Repo: addRecord(t, l, model.Repository{})}, model.LayerID{Repo: begun.Import.Repo}
 	targets, err := l.listFormerTargets(t.Context(), &checkLayerCall{Layer: restored})
 	require.NoError(t, err)
 	for name, fork := range map[string]*model.Repository{
-		"inherited": {State: model.RepoState{Lineage: model.Lineage{Ancestors: []model.Snapshot{root, expired, restored}}}},
-		"flattened": {State: model.RepoState{Lineage: model.Lineage{Ancestors: []model.Snapshot{root, expired}}}, CopiedTargets: targets},
+		"inherited": {State: model.RepoState{Lineage: model.Lineage{Ancestors: []model.LayerID{root, expired, restored}}}},
+		"flattened": {State: model.RepoState{Lineage: model.Lineage{Ancestors: []model.LayerID{root, expired}}}, CopiedTargets: targets},
 	} {
 		for expiryTime, expectedCount := range map[time.Time]int{startTime.Add(-time.Hour): 0, startTime.Add(time.Hour): 1} {
 			request := &actorapi.StageRequest{ClusterVersion: model.ClusterVersion4}
@@ -109,7 +109,7 @@ func TestAncestorStates_isRestrictionExpired_needsAnExpiredDescendantOfTheSource
 	} {
 		lineage := &model.Lineage{RestrictedCount: 1}
 		for _, id := range test.layers {
-			lineage.Ancestors = append(lineage.Ancestors, model.Snapshot{Repo: id})
+			lineage.Ancestors = append(lineage.Ancestors, model.LayerID{Repo: id})
 		}
 		require.Equal(t, test.expected, states.isRestrictionExpired(lineage, test.expiredCount, marginMilliseconds), name)
 	}

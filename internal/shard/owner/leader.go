@@ -56,8 +56,8 @@ func (l leader) viewConfirmedCatalog(ctx context.Context, read func(*catalog.Cat
 	return l.viewCatalog(ctx, read)
 }
 
-// admitWrite returns the result of check. A write that commits proves leadership, so only a refusal needs a confirmed read.
-func (l leader) admitWrite(ctx context.Context, check func(*catalog.Catalog) error) error {
+// checkWrite returns the result of check. A write that commits proves leadership, so only a refusal needs a confirmed read.
+func (l leader) checkWrite(ctx context.Context, check func(*catalog.Catalog) error) error {
 	if l.replica.ViewCatalog(check) == nil {
 		return nil
 	}
@@ -120,7 +120,7 @@ func (l leader) readRepository(ctx context.Context, target *shardapi.Target) (*m
 
 // getRepository returns the current record of target. Each fork reads that of its parent, so it never waits.
 func (l leader) getRepository(ctx context.Context, target *shardapi.Target) (repository *model.Repository, err error) {
-	if err := l.checkTokenHome(ctx, target); err != nil {
+	if err := l.checkTokenRepository(ctx, target); err != nil {
 		return nil, err
 	}
 	err = l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {

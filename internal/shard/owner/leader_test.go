@@ -90,7 +90,7 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 		"recovery":     func() status.Code { return getCallCode(n, getRecoveryMethod, &shardCall{Shard: 1}) },
 		"revocations":  func() status.Code { return getCallCode(n, listRevocationsMethod, &revocationsCall{Shard: 1}) },
 		"claim pins":   func() status.Code { return getCallCode(n, claimPinsMethod, &claimPinsCall{Shard: 1, Recovered: 2}) },
-		"restore pins": func() status.Code { return getCallCode(n, restorePinsMethod, &restorePinsCall{Shard: 1}) },
+		"restore pins": func() status.Code { return getCallCode(n, rebuildPinsMethod, &rebuildPinsCall{Shard: 1}) },
 		"read forks": func() status.Code {
 			return getCallCode(n, readForksMethod, &readForksCall{Forks: []model.RepoID{target.ID}})
 		},
@@ -103,7 +103,7 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 			assert.Contains(t, []status.Code{status.NotLeader, status.Unavailable, status.OutcomeUnknown}, call(), name)
 		})
 	}
-	_, err := n.ExportRetainedLayer(t.Context(), model.Snapshot{Repo: target.ID, Seq: 9}, new(layer.Layer))
+	_, err := n.ExportRetainedLayer(t.Context(), model.LayerID{Repo: target.ID, Seq: 9}, new(layer.Layer))
 	assert.Equal(t, status.Unavailable, status.GetCode(err), "a later leader may have that version")
 	waitUntil(t, l.hasTermEnded)
 	cancel()

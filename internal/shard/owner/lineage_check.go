@@ -37,14 +37,14 @@ type epochLease struct {
 type lineageChecks struct {
 	leases *lru.Cache[model.ShardID, epochLease]
 	// layerEpochs has the last epoch in which each layer is known to exist.
-	layerEpochs *lru.Cache[model.Snapshot, uint64]
+	layerEpochs *lru.Cache[model.LayerID, uint64]
 	calls       singleflight.Group
 }
 
 func newLineageChecks() *lineageChecks {
 	checks := new(lineageChecks)
 	checks.leases, _ = lru.New[model.ShardID, epochLease](maxEpochLeaseCount) // Fails only for a size below 1.
-	checks.layerEpochs, _ = lru.New[model.Snapshot, uint64](maxCheckedLayerCount)
+	checks.layerEpochs, _ = lru.New[model.LayerID, uint64](maxCheckedLayerCount)
 	return checks
 }
 
@@ -53,10 +53,10 @@ func (l leader) checkLineage(ctx context.Context, repository *model.Repository) 
 	if len(repository.State.Lineage.Ancestors) == 0 {
 		return nil
 	}
-	for _, snapshot := range repository.State.Lineage.ListSnapshots() {
-		epoch, err := l.getShardEpoch(snapshot.Repo.Shard())
+	for _, layerID := range repository.State.Lineage.ListLayerIDs() {
+		epoch, err := l.getShardEpoch(layerID.Repo.Shard())
 		if err == nil && epoch > 0 {
-			err = l.checkLayerInEpoch(snapshot, epoch)
+			err = l.checkLayerInEpoch(layerID, epoch)
 		}
 		if status.GetCode(err) == status.SnapshotLost {
 			return l.shard.classifyLostSnapshot(ctx, repository.State.ID, err)
@@ -97,18 +97,18 @@ func (l leader) getShardEpoch(shard model.ShardID) (uint64, error) {
 }
 
 // checkLayerInEpoch returns SnapshotLost unless snapshot exists. Within an epoch, a pinned layer cannot be lost.
-func (l leader) checkLayerInEpoch(snapshot model.Snapshot, epoch uint64) error {
+func (l leader) checkLayerInEpoch(layerID model.LayerID, epoch uint64) error {
 	layerEpochs := l.service.lineageChecks.layerEpochs
-	if checkedEpoch, _ := layerEpochs.Get(snapshot); checkedEpoch == epoch {
+	if checkedEpoch, _ := layerEpochs.Get(layerID); checkedEpoch == epoch {
 		return nil
 	}
-	return l.runSharedCheck(fmt.Sprint(snapshot, epoch), func(ctx context.Context) error {
-		_, err := router.Call(ctx, l.service.router, checkLayerMethod, &checkLayerCall{Layer: snapshot})
-		if status.GetCode(err) == status.Unavailable && l.isLayerOnAReplica(snapshot) {
+	return l.runSharedCheck(fmt.Sprint(layerID, epoch), func(ctx context.Context) error {
+		_, err := router.Call(ctx, l.service.router, checkLayerMethod, &checkLayerCall{Layer: layerID})
+		if status.GetCode(err) == status.Unavailable && l.isLayerOnAReplica(layerID) {
 			err = nil
 		}
 		if err == nil {
-			layerEpochs.Add(snapshot, epoch)
+			layerEpochs.Add(layerID, epoch)
 		}
 		return err
 	})
@@ -116,14 +116,14 @@ func (l leader) checkLayerInEpoch(snapshot model.Snapshot, epoch uint64) error {
 
 // isLayerOnAReplica replaces the answer of a leader while the shard of snapshot has none. At cluster version 4 a
 // recovery bans no disk, so a replica proves nothing.
-func (l leader) isLayerOnAReplica(snapshot model.Snapshot) bool {
-	config, shard := &l.service.config, snapshot.Repo.Shard()
+func (l leader) isLayerOnAReplica(layerID model.LayerID) bool {
+	config, shard := &l.service.config, layerID.Repo.Shard()
 	if config.Directory.GetClusterVersion() < model.ClusterVersion5 {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, lineageCheckTimeout)
 	defer cancel()
-	call := &findLayerCall{Layer: snapshot, MinEpoch: config.GetCommittedEpoch(shard)}
+	call := &findLayerCall{Layer: layerID, MinEpoch: config.GetCommittedEpoch(shard)}
 	var isFound atomic.Bool
 	var calls sync.WaitGroup
 	for _, node := range config.Directory.GetReplicas(shard) {

@@ -25,12 +25,12 @@ var findLayerMethod = transport.NewMethod[findLayerCall, actorapi.Empty](244).Wi
 // listFormerTargetsMethod needs cluster version 4.
 var listFormerTargetsMethod = transport.NewMethod[checkLayerCall, model.TargetList](158).WithTimeout(transport.WorkTimeout)
 
-type checkLayerCall struct{ Layer model.Snapshot }
+type checkLayerCall struct{ Layer model.LayerID }
 
 func (c *checkLayerCall) FindShard(int) model.ShardID { return c.Layer.Repo.Shard() }
 
 type findLayerCall struct {
-	Layer model.Snapshot
+	Layer model.LayerID
 	// MinEpoch excludes a replica whose history a forced recovery has dropped.
 	MinEpoch model.RecoveryEpoch
 }

@@ -56,7 +56,7 @@ func listPinnedRepos(fork *model.Repository) []model.RepoID {
 // viewRecoveredCatalog is viewConfirmedCatalog for a caller that relies on the list of pins.
 func (l leader) viewRecoveredCatalog(ctx context.Context, read func(*catalog.Catalog)) error {
 	return l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		if c.GetRecovery().MayLackPins() {
+		if c.GetPinRebuild().MayLackPins() {
 			return status.Errorf(status.Unavailable, "shard %d is restoring its pins after a forced recovery", l.shard.id)
 		}
 		read(c)
@@ -78,8 +78,8 @@ func (l leader) describeAncestors(ctx context.Context, fork *model.Repository) (
 	for _, id := range listPinnedRepos(fork) {
 		isAncestor[id] = true
 	}
-	for _, snapshot := range fork.State.Lineage.Ancestors {
-		isAncestor[snapshot.Repo] = true
+	for _, layerID := range fork.State.Lineage.Ancestors {
+		isAncestor[layerID.Repo] = true
 	}
 	states := ancestorStates{}
 	var mutex sync.Mutex
@@ -117,8 +117,8 @@ func (s ancestorStates) countExpiredLayers(fork *model.Repository, expiryTime in
 	if isExpired(getForkTime(fork)) {
 		return len(layers)
 	}
-	for index, snapshot := range slices.Backward(layers) {
-		if state := s[snapshot.Repo]; fork.Origin == nil && state != nil && isExpired(state.CreatedAt) {
+	for index, layerID := range slices.Backward(layers) {
+		if state := s[layerID.Repo]; fork.Origin == nil && state != nil && isExpired(state.CreatedAt) {
 			return index
 		}
 	}
@@ -143,8 +143,8 @@ func (s ancestorStates) countDependents(fork *model.Repository) (counts []int) {
 		return count <= catalog.MaxReviewedForks
 	}
 	addForks(fork.ParentID) // A parent that was never written has no layer.
-	for _, snapshot := range slices.Backward(fork.State.Lineage.Ancestors) {
-		if !addForks(snapshot.Repo) {
+	for _, layerID := range slices.Backward(fork.State.Lineage.Ancestors) {
+		if !addForks(layerID.Repo) {
 			break
 		}
 		counts = append(counts, count)

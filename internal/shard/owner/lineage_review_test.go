@@ -12,7 +12,7 @@ import (
 func TestReleaseAncestors_keepsAPinOnEveryLayerThatAForkReads(t *testing.T) {
 	t.Parallel()
 	ancestors, forks := startTwoShards(t)
-	addFork := func(l leader, parent model.RepoID, layers ...model.Snapshot) model.RepoID {
+	addFork := func(l leader, parent model.RepoID, layers ...model.LayerID) model.RepoID {
 		id := addRecord(t, l, model.Repository{ParentID: parent, State: model.RepoState{Lineage: model.Lineage{Ancestors: layers}}})
 		addPins(t, ancestors, parent, id)
 		return id

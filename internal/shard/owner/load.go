@@ -43,7 +43,7 @@ func (l leader) fetchFromActor(ctx context.Context, request *actorapi.FetchReque
 	for index := range response.Plan.Segments {
 		packBytes += response.Plan.Segments[index].Length
 	}
-	if cost := limiter.EstimatePrepaidCost(packBytes); !limiter.IsCheap(cost) {
+	if cost := limiter.EstimatePrepaidCost(packBytes); !limiter.IsWithinQuantum(cost) {
 		err = limiter.Get().AdmitRequest(ctx, key, cost)
 	}
 	return response, err

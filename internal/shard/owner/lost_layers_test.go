@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/layercache"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/snapshot"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
@@ -21,9 +21,9 @@ func TestLostLayers_affectOnlyTheForksThatInheritThem(t *testing.T) {
 	t.Parallel()
 	ancestors, forks := startTwoShards(t)
 	retained := addEmptyEffect(t, ancestors, addRecord(t, ancestors, model.Repository{}), 1)
-	dropped := model.Snapshot{Repo: retained.Repo, Seq: 2, EffectID: 2}
-	addFork := func(layer model.Snapshot) model.RepoID {
-		return addRecord(t, forks, model.Repository{ParentID: layer.Repo, State: model.RepoState{Lineage: model.Lineage{Ancestors: []model.Snapshot{layer}}}})
+	dropped := model.LayerID{Repo: retained.Repo, Seq: 2, EffectID: 2}
+	addFork := func(layer model.LayerID) model.RepoID {
+		return addRecord(t, forks, model.Repository{ParentID: layer.Repo, State: model.RepoState{Lineage: model.Lineage{Ancestors: []model.LayerID{layer}}}})
 	}
 	healthy, damaged := addFork(retained), addFork(dropped)
 	cause := status.Errorf(status.SnapshotLost, "a layer no longer exists")
@@ -45,28 +45,28 @@ func TestCommitPush_refusesAnUnmarkedForkOfADroppedVersion(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1}, []model.NodeID{2})
 	ancestorNode, forkNode := c.startNode(1), c.startNode(2)
-	exportCachedLayer := func(_ context.Context, version model.Snapshot, _ *layer.Layer) (*layer.Layer, error) {
+	exportCachedLayer := func(_ context.Context, version model.LayerID, _ *layer.Layer) (*layer.Layer, error) {
 		return new(layer.Layer).Apply([]layer.Effect{{ID: 1}, {ID: 2, ParentID: 1}}[:version.Seq])
 	}
 	for _, n := range []*testNode{ancestorNode, forkNode} {
-		t.Cleanup(snapshot.Serve(snapshot.Config{
+		t.Cleanup(layercache.Serve(layercache.Config{
 			Network: n.network, Directory: c, Workers: n.config.Workers, WorkerMux: n.workerMux, Chunks: n.config.Chunks, ExportLayer: exportCachedLayer,
 		}))
 	}
 	ancestors, forks := ancestorNode.waitForLeader(1), forkNode.waitForLeader(2)
-	pushToNewFork := func(inherited model.Snapshot) status.Code {
-		state := model.RepoState{Format: object.SHA1, Lineage: model.Lineage{Ancestors: []model.Snapshot{inherited}}}
+	pushToNewFork := func(inherited model.LayerID) status.Code {
+		state := model.RepoState{Format: object.SHA1, Lineage: model.Lineage{Ancestors: []model.LayerID{inherited}}}
 		id := addRecord(t, forks, model.Repository{ParentID: inherited.Repo, State: state})
 		_, err := forks.commitPush(t.Context(), newPushCall(shardapi.Target{Name: "a/" + id.String()}, object.ID{}, 0))
 		return status.GetCode(err)
 	}
 	retained := addEmptyEffect(t, ancestors, addRecord(t, ancestors, model.Repository{}), 1)
-	dropped := model.Snapshot{Repo: retained.Repo, Seq: 2, EffectID: 2}
+	dropped := model.LayerID{Repo: retained.Repo, Seq: 2, EffectID: 2}
 	require.Empty(t, pushToNewFork(dropped))
 
 	// No shard is asked to mark its forks. The previous release tells no other node of a recovery either.
 	c.isAtMinVersion.Store(true)
-	requireCommand(t, ancestors, catalog.Command{Recovery: &catalog.Recovery{Epoch: 100, Phase: catalog.Recovered}})
+	requireCommand(t, ancestors, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 100, Phase: catalog.Recovered}})
 	require.Equal(t, status.Conflict, pushToNewFork(dropped))
 	require.Empty(t, pushToNewFork(retained))
 
@@ -86,17 +86,17 @@ func TestCommitPush_refusesAnUnmarkedForkOfADroppedVersion(t *testing.T) {
 func TestFindLayer_confirmsOnlyAVersionThatAReplicaOfTheEpochRetains(t *testing.T) {
 	t.Parallel()
 	ancestors, _ := startTwoShards(t)
-	isFound := func(snapshot model.Snapshot, minEpoch model.RecoveryEpoch) bool {
-		_, err := ancestors.service.findLayer(t.Context(), &findLayerCall{Layer: snapshot, MinEpoch: minEpoch})
+	isFound := func(layerID model.LayerID, minEpoch model.RecoveryEpoch) bool {
+		_, err := ancestors.service.findLayer(t.Context(), &findLayerCall{Layer: layerID, MinEpoch: minEpoch})
 		return err == nil
 	}
 	original := addEmptyEffect(t, ancestors, addRecord(t, ancestors, model.Repository{}), 1)
 	require.True(t, isFound(original, 0))
 	require.False(t, isFound(original, 100), "the replica may have a dropped history")
 
-	requireCommand(t, ancestors, catalog.Command{Recovery: &catalog.Recovery{Epoch: 100, Phase: catalog.Recovered}})
+	requireCommand(t, ancestors, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 100, Phase: catalog.Recovered}})
 	require.True(t, isFound(original, 100))
-	require.False(t, isFound(model.Snapshot{Repo: original.Repo, Seq: 2, EffectID: 2}, 100))
+	require.False(t, isFound(model.LayerID{Repo: original.Repo, Seq: 2, EffectID: 2}, 100))
 	replacement := addEmptyEffect(t, ancestors, addRecord(t, ancestors, model.Repository{}), 1)
 	require.True(t, isFound(replacement, 100))
 	replacement.EffectID++

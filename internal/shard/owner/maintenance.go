@@ -154,7 +154,7 @@ func (l leader) reconcilePins(cursor *catalog.PinKey) error {
 
 func (l leader) isPinUnused(key catalog.PinKey) (bool, error) {
 	if key.IsRecoveryPin() {
-		return replica.QueryCatalog(l.replica, func(c *catalog.Catalog) bool { return !c.GetRecovery().MayLackPins() })
+		return replica.QueryCatalog(l.replica, func(c *catalog.Catalog) bool { return !c.GetPinRebuild().MayLackPins() })
 	}
 	fork, err := router.Call(l.ctx, l.service.router, checkForkMethod, &checkForkCall{Fork: key.Fork})
 	return err == nil && fork.Released, err

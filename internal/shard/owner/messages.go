@@ -18,10 +18,10 @@ var (
 	pinUpdateMethod = transport.NewMethod[pinCall, pinResponse](192).WithTimeout(transport.WorkTimeout)
 	readForksMethod = transport.NewMethod[readForksCall, shardapi.Repositories](193).WithTimeout(transport.ShortTimeout)
 
-	recordDerivationMethod   = transport.NewMethod[derivationCall, actorapi.Empty](187).WithTimeout(transport.ShortTimeout)
-	appendEventsMethod       = transport.NewMethod[appendEventsCall, appendEventsResponse](204).WithTimeout(transport.ShortTimeout)
-	listFeedDeliveriesMethod = transport.NewMethod[feedDeliveriesCall, feedDeliveriesResponse](205).WithTimeout(transport.ShortTimeout)
-	reclaimSpaceMethod       = transport.NewMethod[shardCall, actorapi.Empty](188).WithTimeout(transport.ShortTimeout)
+	recordTokenIssuanceMethod = transport.NewMethod[tokenIssuanceCall, actorapi.Empty](187).WithTimeout(transport.ShortTimeout)
+	appendEventsMethod        = transport.NewMethod[appendEventsCall, appendEventsResponse](204).WithTimeout(transport.ShortTimeout)
+	listFeedDeliveriesMethod  = transport.NewMethod[feedDeliveriesCall, feedDeliveriesResponse](205).WithTimeout(transport.ShortTimeout)
+	reclaimSpaceMethod        = transport.NewMethod[shardCall, actorapi.Empty](188).WithTimeout(transport.ShortTimeout)
 )
 
 type appendEventsCall struct {
@@ -51,9 +51,9 @@ type eventSender struct {
 
 func (c *appendEventsCall) FindShard(int) model.ShardID { return c.Shard }
 
-type derivationCall struct{ Derivation catalog.Derivation }
+type tokenIssuanceCall struct{ Derivation catalog.TokenIssuance }
 
-func (c *derivationCall) FindShard(int) model.ShardID { return c.Derivation.Issuer.Shard() }
+func (c *tokenIssuanceCall) FindShard(int) model.ShardID { return c.Derivation.Issuer.Shard() }
 
 type pinCall struct{ Key catalog.PinKey }
 

@@ -438,62 +438,6 @@ func (z checkForkResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *derivationCall) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Derivation"
-	o = append(o, 0x81, 0xaa, 0x44, 0x65, 0x72, 0x69, 0x76, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.Derivation.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Derivation")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *derivationCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Derivation":
-			bts, err = z.Derivation.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Derivation")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *derivationCall) Msgsize() (s int) {
-	s = 1 + 11 + z.Derivation.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *eventSender) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -935,5 +879,61 @@ func (z *readForksCall) Msgsize() (s int) {
 	for za0001 := range z.Forks {
 		s += z.Forks[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *tokenIssuanceCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Derivation"
+	o = append(o, 0x81, 0xaa, 0x44, 0x65, 0x72, 0x69, 0x76, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Derivation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Derivation")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *tokenIssuanceCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Derivation":
+			bts, err = z.Derivation.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Derivation")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *tokenIssuanceCall) Msgsize() (s int) {
+	s = 1 + 11 + z.Derivation.Msgsize()
 	return
 }

@@ -14,7 +14,7 @@ import (
 func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall) (*shardapi.WriteResponse, error) {
 	request := &call.Request
 	err := l.replica.ViewCatalog(func(c *catalog.Catalog) error {
-		if err := c.AdmitAttempt(call.Attempt); err != nil {
+		if err := c.CheckAttemptStart(call.Attempt); err != nil {
 			return err
 		}
 		return checkTargetToken(c, &request.Target)
@@ -93,7 +93,7 @@ func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 		if err != nil {
 			return err
 		}
-		return c.AdmitAttempt(call.Attempt)
+		return c.CheckAttemptStart(call.Attempt)
 	})
 	if err != nil {
 		return nil, err
@@ -125,7 +125,7 @@ func (l leader) resolveAttempt(ctx context.Context, call *shardapi.ResolveCall) 
 		}
 		return nil
 	}
-	if err := l.admitWrite(ctx, checkBase); err != nil {
+	if err := l.checkWrite(ctx, checkBase); err != nil {
 		return nil, err
 	}
 	outcome, err := l.propose(&catalog.Command{Resolve: &call.Attempt})

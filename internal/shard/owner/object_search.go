@@ -29,7 +29,7 @@ type objectSearch struct {
 	leader
 	call *shardapi.ObjectSearchCall
 	// layerResults lets the forks of a repository share the lookup in a layer that they inherit.
-	layerResults map[model.Snapshot]bool
+	layerResults map[model.LayerID]bool
 }
 
 func (l leader) searchObjects(ctx context.Context, call *shardapi.ObjectSearchCall) (*shardapi.ObjectSearchResult, error) {
@@ -40,7 +40,7 @@ func (l leader) searchObjects(ctx context.Context, call *shardapi.ObjectSearchCa
 	failpoint.WaitIfHeld(failpoint.ObjectSearch)
 	ctx, cancel := context.WithTimeout(ctx, shardSearchTimeout)
 	defer cancel()
-	search := objectSearch{leader: l, call: call, layerResults: map[model.Snapshot]bool{}}
+	search := objectSearch{leader: l, call: call, layerResults: map[model.LayerID]bool{}}
 	result := new(shardapi.ObjectSearchResult)
 	for _, name := range call.Names {
 		holders, err := search.searchName(ctx, name, records[name])
@@ -65,7 +65,7 @@ func (l leader) listNamed(ctx context.Context, names ...string) (map[string][]*m
 // searchName returns the holders among records, which have name. A purge or a write can remove a version before its
 // turn comes, so after a failure it continues with the current records, if they differ.
 func (s objectSearch) searchName(ctx context.Context, name string, records []*model.Repository) ([]shardapi.RepositoryReference, error) {
-	isSameVersion := func(a, b *model.Repository) bool { return a.State.GetSnapshot() == b.State.GetSnapshot() }
+	isSameVersion := func(a, b *model.Repository) bool { return a.State.GetLayerID() == b.State.GetLayerID() }
 	for attempt := 1; ; attempt++ {
 		var holders []shardapi.RepositoryReference
 		var failure error
@@ -91,19 +91,19 @@ func (s objectSearch) searchRepository(ctx context.Context, repository *model.Re
 	hasRestrictedCopy := false
 	layers := state.Lineage.Ancestors
 	if s.call.IncludesHidden { // A flattening may have left the hidden objects in the layers that it copied.
-		layers = state.Lineage.ListSnapshots()
+		layers = state.Lineage.ListLayerIDs()
 	}
-	for index, snapshot := range layers {
-		isFound, isKnown := s.layerResults[snapshot]
+	for index, layerID := range layers {
+		isFound, isKnown := s.layerResults[layerID]
 		if !isKnown {
 			// An unwritten fork of that one layer has exactly its objects.
 			view := model.RepoState{ID: state.ID, Format: state.Format, Namespace: state.Namespace}
-			view.Lineage.Ancestors = []model.Snapshot{snapshot}
+			view.Lineage.Ancestors = []model.LayerID{layerID}
 			var err error
 			if isFound, err = s.searchState(ctx, view); err != nil {
 				return false, err
 			}
-			s.layerResults[snapshot] = isFound
+			s.layerResults[layerID] = isFound
 		}
 		if isFound && (index >= state.Lineage.RestrictedCount || s.call.IncludesHidden) {
 			return true, nil

@@ -59,7 +59,7 @@ func (l leader) claimPins(ctx context.Context, call *claimPinsCall) (*claimPinsR
 // have an ancestor there. The page ends before a pending fork of a parent in that shard: its pin
 // may be lost, but its version is not recorded yet.
 func listAffectedForks(c *catalog.Catalog, call *claimPinsCall) (forks []*model.Repository, page claimPinsResponse) {
-	isInRecoveredShard := func(snapshot model.Snapshot) bool { return snapshot.Repo.Shard() == call.Recovered }
+	isInRecoveredShard := func(layerID model.LayerID) bool { return layerID.Repo.Shard() == call.Recovered }
 	page.Last = call.After
 	recordCount := 0
 	for repository := range c.ListByID(call.After) {
@@ -71,7 +71,7 @@ func listAffectedForks(c *catalog.Catalog, call *claimPinsCall) (forks []*model.
 		if repository.ParentID.IsZero() || isPending || catalog.IsReleased(repository) {
 			continue
 		}
-		if hasRecoveredParent || call.Shard == call.Recovered || slices.ContainsFunc(repository.State.Lineage.ListSnapshots(), isInRecoveredShard) {
+		if hasRecoveredParent || call.Shard == call.Recovered || slices.ContainsFunc(repository.State.Lineage.ListLayerIDs(), isInRecoveredShard) {
 			forks = append(forks, repository)
 		}
 	}
@@ -89,7 +89,7 @@ func (l leader) sendClaims(ctx context.Context, claims []catalog.PinClaim) (with
 	withoutAncestors = map[model.RepoID]bool{}
 	for shard, claims := range claimsByShard {
 		for page := range slices.Chunk(claims, claimPageSize) {
-			response, err := router.Call(ctx, l.service.router, restorePinsMethod, &restorePinsCall{Shard: shard, Claims: page})
+			response, err := router.Call(ctx, l.service.router, rebuildPinsMethod, &rebuildPinsCall{Shard: shard, Claims: page})
 			if err != nil {
 				return nil, err
 			}
@@ -101,21 +101,21 @@ func (l leader) sendClaims(ctx context.Context, claims []catalog.PinClaim) (with
 	return withoutAncestors, nil
 }
 
-func (l leader) restorePins(ctx context.Context, call *restorePinsCall) (*restorePinsResponse, error) {
+func (l leader) rebuildPins(ctx context.Context, call *rebuildPinsCall) (*rebuildPinsResponse, error) {
 	version := l.service.config.Directory.GetClusterVersion()
 	var missing []catalog.PinClaim
 	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		missing = slices.DeleteFunc(slices.Clone(call.Claims), func(claim catalog.PinClaim) bool { return !c.CanRestorePin(claim, version) })
+		missing = slices.DeleteFunc(slices.Clone(call.Claims), func(claim catalog.PinClaim) bool { return !c.CanRebuildPin(claim, version) })
 		return nil
 	})
 	if err == nil && len(missing) > 0 {
-		_, err = l.propose(&catalog.Command{RestorePins: missing})
+		_, err = l.propose(&catalog.Command{RebuildPins: missing})
 	}
 	if err != nil {
 		return nil, err
 	}
-	return replica.QueryCatalog(l.replica, func(c *catalog.Catalog) *restorePinsResponse {
-		response := new(restorePinsResponse)
+	return replica.QueryCatalog(l.replica, func(c *catalog.Catalog) *rebuildPinsResponse {
+		response := new(rebuildPinsResponse)
 		for _, claim := range call.Claims {
 			if !c.PinsAncestors(claim.Key.Parent) {
 				response.WithoutAncestors = append(response.WithoutAncestors, claim.Key.Parent)

@@ -31,10 +31,10 @@ func addPins(t *testing.T, l leader, parent model.RepoID, forks ...model.RepoID)
 }
 
 // addEmptyEffect commits the effect seq, whose id is seq too.
-func addEmptyEffect(t *testing.T, l leader, id model.RepoID, seq uint64) model.Snapshot {
+func addEmptyEffect(t *testing.T, l leader, id model.RepoID, seq uint64) model.LayerID {
 	effect := catalog.Effect{Change: model.Change{EffectID: seq}, Data: layer.Encode(&layer.Effect{ID: seq, ParentID: seq - 1})}
 	requireCommand(t, l, catalog.Command{Commit: &catalog.Commit{Repo: id, ExpectedSeq: seq - 1, Effect: effect}})
-	return model.Snapshot{Repo: id, Seq: seq, EffectID: seq}
+	return model.LayerID{Repo: id, Seq: seq, EffectID: seq}
 }
 
 func listPinningForks(t *testing.T, l leader) (forks []model.RepoID) {
@@ -54,7 +54,7 @@ func TestReconcilePins_releasesOnlyPinsThatNoForkCanNeed(t *testing.T) {
 	deleted := addRecord(t, forks, model.Repository{ParentID: parent})
 	addPins(t, parents, parent, live, pending, deleted, model.NewRepoID(2))
 	// A fork that reads no layer of its deleted parent would release it.
-	state := model.RepoState{Lineage: model.Lineage{Ancestors: []model.Snapshot{addEmptyEffect(t, forks, deleted, 1)}}}
+	state := model.RepoState{Lineage: model.Lineage{Ancestors: []model.LayerID{addEmptyEffect(t, forks, deleted, 1)}}}
 	addPins(t, forks, deleted, addRecord(t, forks, model.Repository{ParentID: deleted, State: state}))
 	requireCommand(t, forks, catalog.Command{Delete: &deleted})
 	require.NoError(t, forks.finalizeRepositories())
@@ -63,8 +63,8 @@ func TestReconcilePins_releasesOnlyPinsThatNoForkCanNeed(t *testing.T) {
 
 	// A forced recovery may have dropped a fork whose own forks are alive.
 	addPins(t, parents, parent, model.NewRepoID(2))
-	requireCommand(t, forks, catalog.Command{Recovery: &catalog.Recovery{Epoch: 1, Phase: catalog.AwaitingShards}})
-	requireCommand(t, parents, catalog.Command{Recovery: &catalog.Recovery{Epoch: 1, Phase: catalog.RestoringPins}})
+	requireCommand(t, forks, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1, Phase: catalog.AwaitingShards}})
+	requireCommand(t, parents, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1, Phase: catalog.RebuildingPins}})
 	addEmptyEffect(t, parents, parent, 1) // This adds a recovery pin.
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
@@ -80,7 +80,7 @@ func TestCheckpoint_keepsEveryPinnedVersionOfSeveralPages(t *testing.T) {
 	n := newTestCluster(t, []model.NodeID{1}).startNode(1)
 	l := n.waitForLeader(1)
 	parent := addRecord(t, l, model.Repository{})
-	var pinned []model.Snapshot
+	var pinned []model.LayerID
 	for seq := uint64(1); seq <= pinnedCount+2*housekeeping.RecentVersionCount; seq++ {
 		version := addEmptyEffect(t, l, parent, seq)
 		if seq <= pinnedCount {
@@ -93,7 +93,7 @@ func TestCheckpoint_keepsEveryPinnedVersionOfSeveralPages(t *testing.T) {
 		_, err := repodb.Load(nil, n.directory, version, version.Seq)
 		require.NoError(t, err)
 	}
-	_, err := repodb.Load(nil, n.directory, model.Snapshot{Repo: parent, Seq: pinnedCount + 1}, pinnedCount+1)
+	_, err := repodb.Load(nil, n.directory, model.LayerID{Repo: parent, Seq: pinnedCount + 1}, pinnedCount+1)
 	require.Error(t, err, "the checkpoint pruned nothing")
 }
 
@@ -102,7 +102,7 @@ func TestRecovery_restoresEveryPageOfPinsAndRevocations(t *testing.T) {
 	t.Parallel()
 	recovered, intact := startTwoShards(t)
 	parent := addRecord(t, recovered, model.Repository{})
-	state := model.RepoState{Lineage: model.Lineage{Ancestors: []model.Snapshot{addEmptyEffect(t, recovered, parent, 1)}}}
+	state := model.RepoState{Lineage: model.Lineage{Ancestors: []model.LayerID{addEmptyEffect(t, recovered, parent, 1)}}}
 	var forks []model.RepoID
 	for range 2*claimPageSize + 1 {
 		forks = append(forks, addRecord(t, intact, model.Repository{ParentID: parent, State: state}))
@@ -115,12 +115,12 @@ func TestRecovery_restoresEveryPageOfPinsAndRevocations(t *testing.T) {
 		requireCommand(t, intact, catalog.Command{Revoke: &catalog.Revocation{Token: tokens[len(tokens)-1]}})
 	}
 
-	requireCommand(t, recovered, catalog.Command{Recovery: &catalog.Recovery{Epoch: 1}})
+	requireCommand(t, recovered, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1}})
 	requireCommand(t, recovered, catalog.Command{Delete: &parent})
 	_, err := recovered.readRepository(t.Context(), &shardapi.Target{Name: "a/b", TokenID: tokens[0]})
 	require.Contains(t, []status.Code{status.Unavailable, status.Unauthenticated}, status.GetCode(err))
 	recovered.shard.recoverySignal.Notify()
-	waitForCatalog(t, recovered, func(c *catalog.Catalog) bool { return c.GetRecovery().Phase == catalog.Recovered })
+	waitForCatalog(t, recovered, func(c *catalog.Catalog) bool { return c.GetPinRebuild().Phase == catalog.Recovered })
 
 	require.Len(t, listPinningForks(t, recovered), len(forks))
 	require.True(t, queryCatalog(t, recovered, func(c *catalog.Catalog) bool { return c.RetainsVersion(parent, 1) }))
@@ -139,17 +139,17 @@ func TestRecovery_keepsItsPinsWhileAnotherShardMayClaimOne(t *testing.T) {
 		},
 		"restoring its own pins": func(t *testing.T, other leader) {
 			addRecord(t, other, model.Repository{ParentID: model.NewRepoID(2), Phase: model.PendingFork})
-			requireCommand(t, other, catalog.Command{Recovery: &catalog.Recovery{Epoch: 1, Phase: catalog.RestoringPins}})
+			requireCommand(t, other, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1, Phase: catalog.RebuildingPins}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			recovered, other := startTwoShards(t)
 			prepare(t, other)
-			requireCommand(t, recovered, catalog.Command{Recovery: &catalog.Recovery{Epoch: 1, Phase: catalog.RestoringPins}})
+			requireCommand(t, recovered, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1, Phase: catalog.RebuildingPins}})
 			recovered.shard.recoverySignal.Notify()
 			time.Sleep(500 * time.Millisecond) // A slow machine can only hide an early release.
-			require.True(t, queryCatalog(t, recovered, (*catalog.Catalog).GetRecovery).MayLackPins())
+			require.True(t, queryCatalog(t, recovered, (*catalog.Catalog).GetPinRebuild).MayLackPins())
 		})
 	}
 }
@@ -161,7 +161,7 @@ func TestRecovery_beginsBeforeTheFirstRequestOfItsEpoch(t *testing.T) {
 	require.NoError(t, n.host.Recreate(1, []model.NodeID{1}, 0))
 	l := n.waitForLeader(1)
 	require.NotZero(t, model.GetRecoveryEpoch(l.term))
-	require.Equal(t, model.GetRecoveryEpoch(l.term), queryCatalog(t, l, (*catalog.Catalog).GetRecovery).Epoch)
+	require.Equal(t, model.GetRecoveryEpoch(l.term), queryCatalog(t, l, (*catalog.Catalog).GetPinRebuild).Epoch)
 }
 
 func TestRecovery_repeatsAStepThatFailed(t *testing.T) {

@@ -31,9 +31,9 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		if err := l.checkPushAllowed(repository, diskspace.MinForWrites); err != nil {
 			return err
 		}
-		return cmp.Or(c.AdmitAttempt(call.Attempt), l.checkIdempotencyLimit(c, &request.Target, request.Idempotency))
+		return cmp.Or(c.CheckAttemptStart(call.Attempt), l.checkIdempotencyLimit(c, &request.Target, request.Idempotency))
 	}
-	if err := l.admitWrite(ctx, admit); err != nil {
+	if err := l.checkWrite(ctx, admit); err != nil {
 		return nil, err
 	}
 	if err := l.checkLineage(ctx, repository); err != nil {
@@ -85,8 +85,8 @@ func (l leader) submitPush(ctx context.Context, repository *model.Repository, wr
 
 // recordStages reports a finished write. The stage "write" also covers its wait for earlier batches.
 func (w *queuedWrite) recordStages(ctx context.Context, start time.Time) {
-	for _, stage := range w.stages {
-		timeline.AddStage(ctx, stage)
+	for _, span := range w.spans {
+		timeline.AddStage(ctx, span)
 	}
 	timeline.RecordStage(ctx, "write", start)
 }
@@ -105,9 +105,9 @@ func (s *shard) runBatch(id model.RepoID, batch []*queuedWrite) {
 		batchTimeline := &timeline.Timeline{Context: l.ctx}
 		l.ctx = batchTimeline
 		err = l.logRejection(batch, l.commitBatch(id, batch))
-		stages := batchTimeline.ListStages()
+		spans := batchTimeline.ListStages()
 		for _, write := range batch {
-			write.stages = stages
+			write.spans = spans
 		}
 	}
 	for _, write := range batch {

@@ -12,7 +12,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/diskspace"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -27,7 +27,7 @@ type refCache = otter.Cache[model.RepoID, cachedRefs]
 
 func newRefCache() *refCache {
 	return otter.Must(&otter.Options[model.RepoID, cachedRefs]{
-		MaximumWeight: uint64(quota.RefCache.GetBytes()),
+		MaximumWeight: uint64(budget.RefCache.GetBytes()),
 		Weigher:       func(_ model.RepoID, refs cachedRefs) uint32 { return uint32(256 + refs.list.Msgsize()) },
 	})
 }
@@ -71,7 +71,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 // advertiseCapabilities returns the object format, which is all that protocol v2 advertises. Only a refusal, and
 // a format that can still change, need a confirmed read, because each later request repeats the checks of both.
 func (l leader) advertiseCapabilities(ctx context.Context, target *shardapi.Target) (*shardapi.AdvertiseResponse, error) {
-	if err := l.checkTokenHome(ctx, target); err != nil {
+	if err := l.checkTokenRepository(ctx, target); err != nil {
 		return nil, err
 	}
 	var repository *model.Repository

@@ -12,7 +12,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -49,7 +49,7 @@ type recentPushCache struct {
 }
 
 func newRecentPushCache() *recentPushCache {
-	c := &recentPushCache{maxBytes: int(quota.RecentPushCache.GetBytes())}
+	c := &recentPushCache{maxBytes: int(budget.RecentPushCache.GetBytes())}
 	subtractEntry := func(_ model.RepoID, entry recentPushes) { c.usedBytes -= entry.estimateSize() }
 	c.entries, _ = simplelru.NewLRU(math.MaxInt, subtractEntry) // Fails only for a size below 1.
 	return c

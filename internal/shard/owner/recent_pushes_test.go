@@ -7,7 +7,7 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -50,7 +50,7 @@ func TestRecentPushCache_dropsPushesThatATagMayName(t *testing.T) {
 }
 
 func TestRecentPushCache_staysWithinItsBudget(t *testing.T) {
-	const capacity = int(quota.RecentPushCache) / maxRecentPushBytes
+	const capacity = int(budget.RecentPushCache) / maxRecentPushBytes
 	cache := newRecentPushCache()
 	for range capacity + 10 {
 		state := &model.RepoState{ID: model.NewRepoID(1)}

@@ -36,9 +36,9 @@ func (l leader) enterEpoch() error {
 		return nil
 	}
 	epoch := model.GetRecoveryEpoch(l.term)
-	recovery, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetRecovery)
+	recovery, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetPinRebuild)
 	if err == nil && recovery.Epoch < epoch {
-		_, err = l.propose(&catalog.Command{Recovery: &catalog.Recovery{Epoch: epoch}})
+		_, err = l.propose(&catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: epoch}})
 	}
 	if err != nil {
 		return status.Errorf(status.Unavailable, "begin recovery epoch %d of shard %d: %v", epoch, l.shard.id, err)
@@ -52,9 +52,9 @@ func (l leader) hasEnteredEpoch() bool {
 	return model.GetRecoveryEpoch(l.term) == 0 || l.shard.enteredTerm.Load() == l.term
 }
 
-func (s *shard) runRecovery() {
+func (s *shard) runPinRebuild() {
 	s.runLeaderLoop("recovery", s.recoverySignal, func(l leader) (time.Duration, error) {
-		recovery, err := replica.QueryCatalog(s.replica, (*catalog.Catalog).GetRecovery)
+		recovery, err := replica.QueryCatalog(s.replica, (*catalog.Catalog).GetPinRebuild)
 		if err != nil {
 			return 0, err
 		}
@@ -64,7 +64,7 @@ func (s *shard) runRecovery() {
 				err = nil
 			}
 		case catalog.RestoredRevocations:
-		case catalog.RestoringPins:
+		case catalog.RebuildingPins:
 			err = l.service.router.CallEachShard(l.ctx, l.requestPinClaims)
 		case catalog.AwaitingShards:
 			err = l.service.router.CallEachShard(l.ctx, l.awaitPinClaims)
@@ -74,7 +74,7 @@ func (s *shard) runRecovery() {
 			return l.searchLostExtents()
 		}
 		if recovery.Phase++; err == nil {
-			_, err = l.propose(&catalog.Command{Recovery: &recovery})
+			_, err = l.propose(&catalog.Command{PinRebuild: &recovery})
 		}
 		if err == nil && recovery.Phase == catalog.Recovered {
 			slog.Info("restored pins and revocations after a forced recovery", "shard", l.shard.id)
@@ -149,7 +149,7 @@ func (l leader) restoreRevocations(tokens []model.TokenID) error {
 func (l leader) listRevocations(ctx context.Context, call *revocationsCall) (*revocationsResponse, error) {
 	response := new(revocationsResponse)
 	return response, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		response.Recovery, response.Tokens = c.GetRecovery(), c.ListNamespaceRevocations(call.After, revocationPageSize)
+		response.Recovery, response.Tokens = c.GetPinRebuild(), c.ListNamespaceRevocations(call.After, revocationPageSize)
 		return nil
 	})
 }
@@ -174,7 +174,7 @@ func (l leader) requestPinClaims(ctx context.Context, forkShard model.ShardID) e
 func (l leader) awaitPinClaims(ctx context.Context, other model.ShardID) error {
 	return l.repeatUntilComplete(ctx, func() (bool, error) {
 		recovery, err := router.Call(ctx, l.service.router, getRecoveryMethod, &shardCall{Shard: other})
-		if err != nil || recovery.Phase > catalog.RestoringPins {
+		if err != nil || recovery.Phase > catalog.RebuildingPins {
 			return true, err
 		}
 		wait.Sleep(ctx, recoveryPollInterval)
@@ -182,10 +182,10 @@ func (l leader) awaitPinClaims(ctx context.Context, other model.ShardID) error {
 	})
 }
 
-func (l leader) getRecovery(ctx context.Context, _ *shardCall) (*catalog.Recovery, error) {
-	recovery := new(catalog.Recovery)
+func (l leader) getRecovery(ctx context.Context, _ *shardCall) (*catalog.PinRebuild, error) {
+	recovery := new(catalog.PinRebuild)
 	return recovery, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		*recovery = c.GetRecovery()
+		*recovery = c.GetPinRebuild()
 		return nil
 	})
 }

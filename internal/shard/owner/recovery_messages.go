@@ -10,10 +10,10 @@ import (
 
 // The methods that a shard's leader calls after a forced recovery.
 var (
-	getRecoveryMethod     = transport.NewMethod[shardCall, catalog.Recovery](180)
+	getRecoveryMethod     = transport.NewMethod[shardCall, catalog.PinRebuild](180)
 	listRevocationsMethod = transport.NewMethod[revocationsCall, revocationsResponse](181)
 	claimPinsMethod       = transport.NewMethod[claimPinsCall, claimPinsResponse](182)
-	restorePinsMethod     = transport.NewMethod[restorePinsCall, restorePinsResponse](183)
+	rebuildPinsMethod     = transport.NewMethod[rebuildPinsCall, rebuildPinsResponse](183)
 )
 
 type shardCall struct{ Shard model.ShardID }
@@ -28,7 +28,7 @@ type revocationsCall struct {
 func (c *revocationsCall) FindShard(int) model.ShardID { return c.Shard }
 
 type revocationsResponse struct {
-	Recovery catalog.Recovery
+	Recovery catalog.PinRebuild
 	Tokens   []model.TokenID
 }
 
@@ -46,14 +46,14 @@ type claimPinsResponse struct {
 	IsComplete bool
 }
 
-type restorePinsCall struct {
+type rebuildPinsCall struct {
 	Shard  model.ShardID
 	Claims []catalog.PinClaim
 }
 
-func (c *restorePinsCall) FindShard(int) model.ShardID { return c.Shard }
+func (c *rebuildPinsCall) FindShard(int) model.ShardID { return c.Shard }
 
-type restorePinsResponse struct {
+type rebuildPinsResponse struct {
 	// WithoutAncestors lists the claimed repositories that keep no ancestor pinned.
 	WithoutAncestors []model.RepoID
 }

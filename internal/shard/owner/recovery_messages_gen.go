@@ -157,7 +157,7 @@ func (z *claimPinsResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *restorePinsCall) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *rebuildPinsCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
 	// string "Shard"
@@ -181,7 +181,7 @@ func (z *restorePinsCall) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *restorePinsCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *rebuildPinsCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -236,7 +236,7 @@ func (z *restorePinsCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *restorePinsCall) Msgsize() (s int) {
+func (z *rebuildPinsCall) Msgsize() (s int) {
 	s = 1 + 6 + z.Shard.Msgsize() + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Claims {
 		s += z.Claims[za0001].Msgsize()
@@ -245,7 +245,7 @@ func (z *restorePinsCall) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *restorePinsResponse) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *rebuildPinsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
 	// string "WithoutAncestors"
@@ -262,7 +262,7 @@ func (z *restorePinsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *restorePinsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *rebuildPinsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -311,7 +311,7 @@ func (z *restorePinsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *restorePinsResponse) Msgsize() (s int) {
+func (z *rebuildPinsResponse) Msgsize() (s int) {
 	s = 1 + 17 + msgp.ArrayHeaderSize
 	for za0001 := range z.WithoutAncestors {
 		s += z.WithoutAncestors[za0001].Msgsize()

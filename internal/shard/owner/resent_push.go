@@ -13,7 +13,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/pushdedup"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -33,7 +33,7 @@ type termRepository struct {
 type historyCache = otter.Cache[termRepository, *pushdedup.History]
 
 func newHistoryCache() *historyCache {
-	maxBytes := quota.ResendCache.GetBytes() * 3 / 4
+	maxBytes := budget.ResendCache.GetBytes() * 3 / 4
 	return otter.Must(&otter.Options[termRepository, *pushdedup.History]{
 		MaximumWeight: uint64(maxBytes),
 		Weigher: func(_ termRepository, history *pushdedup.History) uint32 {
@@ -52,7 +52,7 @@ type pendingStampCache = otter.Cache[termToken, *pushdedup.PendingStamps]
 
 func newPendingStampCache() *pendingStampCache {
 	return otter.Must(&otter.Options[termToken, *pushdedup.PendingStamps]{
-		MaximumWeight: uint64(quota.ResendCache.GetBytes() / 4),
+		MaximumWeight: uint64(budget.ResendCache.GetBytes() / 4),
 		Weigher:       func(_ termToken, pending *pushdedup.PendingStamps) uint32 { return uint32(pending.EstimateBytes()) },
 	})
 }

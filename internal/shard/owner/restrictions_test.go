@@ -88,7 +88,7 @@ func TestOwner_checksTheHomeOfAGrantInEveryRead(t *testing.T) {
 		{Name: home.Name, TokenRepo: model.NewRepoID(1)}: status.Forbidden,
 		{Name: "a/deleted"}: status.Forbidden,
 	} {
-		target.TokenHome = tokenHome
+		target.TokenRepository = tokenHome
 		for index, code := range []status.Code{
 			getCallCode(n, shardapi.Get, &target),
 			getCallCode(n, shardapi.GetPlacement, &target),
@@ -151,7 +151,7 @@ func TestCollectionRequest_keepsRecentGarbageAndPinnedVersions(t *testing.T) {
 }
 
 func TestAncestorStates_countDependents_stopsAtAnAncestorThatIsNotFinallyDeleted(t *testing.T) {
-	root, parent := model.Snapshot{Repo: model.RepoID{1}}, model.Snapshot{Repo: model.RepoID{2}}
+	root, parent := model.LayerID{Repo: model.RepoID{1}}, model.LayerID{Repo: model.RepoID{2}}
 	fork := newForkRecord(parent.Repo, root, parent)
 	for phase, expected := range map[model.Phase][]int{model.Live: nil, model.Restorable: nil, model.Deleted: {1, 2}} {
 		states := ancestorStates{parent.Repo: {Phase: phase}, root.Repo: {Phase: model.Deleted, Forks: []model.RepoID{parent.Repo, {3}}}}
@@ -163,9 +163,9 @@ func TestOwner_reportsAPermanentLossOnlyForAVersionThatIsGone(t *testing.T) {
 	t.Parallel()
 	n := startSingleOwner(t)
 	l, target := n.waitForLeader(1), n.createTarget("a/b")
-	_, cause := n.ExportRetainedLayer(t.Context(), model.Snapshot{Repo: target.ID, Seq: 9}, new(layer.Layer))
+	_, cause := n.ExportRetainedLayer(t.Context(), model.LayerID{Repo: target.ID, Seq: 9}, new(layer.Layer))
 	require.Equal(t, status.SnapshotLost, status.GetCode(cause))
-	fork := addRecord(t, l, newForkRecord(target.ID, model.Snapshot{Repo: target.ID, Seq: 9}))
+	fork := addRecord(t, l, newForkRecord(target.ID, model.LayerID{Repo: target.ID, Seq: 9}))
 	require.Equal(t, status.Conflict, status.GetCode(l.shard.classifyLostSnapshot(t.Context(), fork, cause)))
 	require.Equal(t, status.Unavailable, status.GetCode(l.shard.classifyLostSnapshot(t.Context(), model.NewRepoID(1), cause)))
 }

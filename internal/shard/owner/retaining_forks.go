@@ -52,7 +52,7 @@ func (l leader) findRetainingForks(ctx context.Context, repository *model.Reposi
 	walk := &forkWalk{leader: l, result: result, isVisited: map[model.RepoID]bool{state.ID: true}}
 	var pinning []model.RepoID
 	children, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []model.RepoID {
-		walk.isIncomplete = c.GetRecovery().MayLackPins()
+		walk.isIncomplete = c.GetPinRebuild().MayLackPins()
 		pinning = c.ListRetainingForks(state.ID, state.ID, state.Collected, maxRetainingForks)
 		return c.ListRetainingForks(state.ID, state.ID, allVersions, maxRetainingForks)
 	})
@@ -190,7 +190,7 @@ func (call *retainingCall) mayHaveRemovedObjects(fork *model.Repository) bool {
 	case len(layers) == 0:
 		return fork.Phase == model.PendingFork || fork.Phase == model.Importing // These have no lineage yet.
 	}
-	isCollected := func(layer model.Snapshot) bool {
+	isCollected := func(layer model.LayerID) bool {
 		return layer.Repo == call.Ancestor && call.Collected.Contains(layer.Seq)
 	}
 	return layers[len(layers)-1].Repo != call.Ancestor || slices.ContainsFunc(layers, isCollected)

@@ -13,10 +13,10 @@ func TestRetainingCall_countsAForkUnlessItsRecordProvesItClean(t *testing.T) {
 	t.Parallel()
 	ancestor, other := model.NewRepoID(1), model.NewRepoID(1)
 	call := &retainingCall{Ancestor: ancestor, Collected: model.CollectedVersions{Start: 3, End: 5}}
-	inheritLayers := func(layers ...model.Snapshot) model.RepoState {
+	inheritLayers := func(layers ...model.LayerID) model.RepoState {
 		return model.RepoState{Lineage: model.Lineage{Ancestors: layers}}
 	}
-	clean, collected := model.Snapshot{Repo: ancestor, Seq: 2}, model.Snapshot{Repo: ancestor, Seq: 3}
+	clean, collected := model.LayerID{Repo: ancestor, Seq: 2}, model.LayerID{Repo: ancestor, Seq: 3}
 	for name, test := range map[string]struct {
 		fork     model.Repository
 		expected bool
@@ -24,7 +24,7 @@ func TestRetainingCall_countsAForkUnlessItsRecordProvesItClean(t *testing.T) {
 		"unwritten child":      {model.Repository{ParentID: ancestor, State: inheritLayers(clean)}, false},
 		"unwritten grandchild": {model.Repository{ParentID: other, State: inheritLayers(clean)}, false},
 		"child with a pack":    {model.Repository{ParentID: ancestor, State: inheritLayers(clean), SizeBytes: 1}, true},
-		"layer of a fork":      {model.Repository{ParentID: other, State: inheritLayers(clean, model.Snapshot{Repo: other, Seq: 1})}, true},
+		"layer of a fork":      {model.Repository{ParentID: other, State: inheritLayers(clean, model.LayerID{Repo: other, Seq: 1})}, true},
 		"restored old version": {model.Repository{ParentID: ancestor, State: inheritLayers(collected), Origin: new(model.VersionMapping)}, true},
 		"pending grandchild":   {model.Repository{ParentID: other, Phase: model.PendingFork}, true},
 	} {

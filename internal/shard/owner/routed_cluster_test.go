@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/layercache"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/snapshot"
 	"gitfleet/internal/support/status"
 )
 
@@ -31,7 +31,7 @@ func startRoutedCluster(t *testing.T) *routedCluster {
 	cluster.stepHook, cluster.retention = c.interceptStep, time.Hour
 	c.nodes = []*testNode{cluster.startNode(1), cluster.startNode(2)}
 	for _, n := range c.nodes {
-		t.Cleanup(snapshot.Serve(snapshot.Config{
+		t.Cleanup(layercache.Serve(layercache.Config{
 			Network: n.network, Directory: cluster, Workers: n.config.Workers, WorkerMux: n.workerMux, Chunks: n.config.Chunks, ExportLayer: n.ExportRetainedLayer,
 		}))
 		n.network.Mux().InterceptHandlers(c.interceptCall)

@@ -121,7 +121,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.Delete, leader.deleteRepository)
 	handleOnLeader(s, shardapi.Restore, leader.restoreRepository)
 	handleOnLeader(s, reclaimSpaceMethod, leader.reclaimSpace)
-	handleOnLeader(s, recordDerivationMethod, leader.recordDerivation)
+	handleOnLeader(s, recordTokenIssuanceMethod, leader.recordTokenIssuance)
 	handleOnLeader(s, shardapi.ListDerivedTokens, leader.listDerivedTokens)
 	handleInlineOnLeader(s, shardapi.Advertise, leader.advertiseRefs)
 	handleInlineOnLeader(s, shardapi.Fetch, leader.planFetch)
@@ -155,7 +155,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, getRecoveryMethod, leader.getRecovery)
 	handleOnLeader(s, listRevocationsMethod, leader.listRevocations)
 	handleOnLeader(s, claimPinsMethod, leader.claimPins)
-	handleOnLeader(s, restorePinsMethod, leader.restorePins)
+	handleOnLeader(s, rebuildPinsMethod, leader.rebuildPins)
 
 	network := s.config.Network
 	shardapi.GetTermReport.HandleInline(network.Mux(), func(call *shardapi.TermReportCall) *model.TermReport { return new(host.GetTermReport(call.Shard)) })

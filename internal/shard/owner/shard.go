@@ -59,7 +59,7 @@ func (s *Service) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.S
 	r.StartTask(opened.runMaintenance)
 	r.StartTask(opened.runExpiry)
 	r.StartTask(opened.runHousekeeping)
-	r.StartTask(opened.runRecovery)
+	r.StartTask(opened.runPinRebuild)
 	r.StartTask(opened.runReclamation)
 	r.StartTask(opened.runOutbox)
 	s.shards.Store(id, opened)

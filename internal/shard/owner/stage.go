@@ -25,7 +25,7 @@ const minExtentCopyCount = 2
 type stage struct {
 	leader   leader
 	nonce    uint64
-	id       model.Stage
+	id       model.UploadID
 	repo     model.RepoID
 	released chan struct{}
 
@@ -48,7 +48,7 @@ func (l leader) openStage(repo model.RepoID) (*stage, error) {
 		s.release()
 		return nil, err
 	}
-	s.id = model.Stage{Shard: l.shard.id, Index: outcome.Index, Nonce: s.nonce}
+	s.id = model.UploadID{Shard: l.shard.id, Index: outcome.Index, Nonce: s.nonce}
 	return s, nil
 }
 

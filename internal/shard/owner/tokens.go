@@ -57,18 +57,18 @@ func checkToken(c *catalog.Catalog, token model.TokenID) error {
 	case token.IsZero():
 	case c.IsRevoked(token):
 		return catalog.NewRevokedError(token)
-	case token.Shard() == model.SystemShard && c.GetRecovery().Phase == catalog.RestoringRevocations:
+	case token.Shard() == model.SystemShard && c.GetPinRebuild().Phase == catalog.RestoringRevocations:
 		return errRestoringRevocations
 	}
 	return nil
 }
 
-// checkTokenHome fails if a repository token that reads another repository has been revoked, which
+// checkTokenRepository fails if a repository token that reads another repository has been revoked, which
 // only the shard of its own repository records, or if its own repository is gone. If another repository
 // token passed the grant on by forking, the repository of that token must exist too.
-func (l leader) checkTokenHome(ctx context.Context, target *shardapi.Target) error {
+func (l leader) checkTokenRepository(ctx context.Context, target *shardapi.Target) error {
 	holder := target.TokenID
-	for home := target.TokenHome; home != nil; {
+	for home := target.TokenRepository; home != nil; {
 		record, err := l.service.router.Get(ctx, *home)
 		if code := status.GetCode(err); code == status.NotFound || code == status.Forbidden {
 			return status.Errorf(status.Forbidden, "the token no longer reads %s, because the grant belongs to repository %s, which was deleted", target.Name, home.Name)
@@ -96,17 +96,17 @@ func (l leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*acto
 	return nil, err
 }
 
-// sendDerivation tells the shard of the repository token that creates fork about the token that it will obtain.
-func (l leader) sendDerivation(ctx context.Context, request *shardapi.CreateRequest, fork *model.Repository) error {
+// sendTokenIssuance tells the shard of the repository token that creates fork about the token that it will obtain.
+func (l leader) sendTokenIssuance(ctx context.Context, request *shardapi.CreateRequest, fork *model.Repository) error {
 	if request.Limits == nil || fork.CreatedBy.IsZero() {
 		return nil
 	}
-	derivation := catalog.Derivation{Issuer: fork.CreatedBy, Derived: model.TokenID(fork.State.ID), ExpiresAt: request.Limits.TokenExpiresAt}
-	_, err := router.Call(ctx, l.service.router, recordDerivationMethod, &derivationCall{Derivation: derivation})
+	issuance := catalog.TokenIssuance{Issuer: fork.CreatedBy, Derived: model.TokenID(fork.State.ID), ExpiresAt: request.Limits.TokenExpiresAt}
+	_, err := router.Call(ctx, l.service.router, recordTokenIssuanceMethod, &tokenIssuanceCall{Derivation: issuance})
 	return err
 }
 
-func (l leader) recordDerivation(_ context.Context, call *derivationCall) (*actorapi.Empty, error) {
+func (l leader) recordTokenIssuance(_ context.Context, call *tokenIssuanceCall) (*actorapi.Empty, error) {
 	_, err := l.propose(&catalog.Command{Derive: &call.Derivation})
 	return nil, err
 }

@@ -39,8 +39,8 @@ func (l leader) listUnlinkedForks(ctx context.Context, repository *model.Reposit
 		return err
 	})
 	ancestors := listPinnedRepos(repository)
-	for _, snapshot := range repository.State.Lineage.Ancestors {
-		ancestors = append(ancestors, snapshot.Repo)
+	for _, layerID := range repository.State.Lineage.Ancestors {
+		ancestors = append(ancestors, layerID.Repo)
 	}
 	return slices.DeleteFunc(forks, func(id model.RepoID) bool { return slices.Contains(ancestors, id) }), err
 }

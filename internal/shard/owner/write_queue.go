@@ -38,7 +38,7 @@ type queuedWrite struct {
 	// finished is closed once response or err is final. It is nil if the write did not wait.
 	finished chan struct{}
 	// stages are those of the batch that decided the write.
-	stages   timeline.Stages
+	spans    timeline.Spans
 	response *shardapi.WriteResponse
 	err      error
 }

@@ -60,7 +60,7 @@ func (s *Store) getReplicaStatus(_ context.Context, shard *model.ShardID) (*Stat
 		report.AppliedIndex, isScanned, missing = c.GetAppliedIndex(), r.extents.isScanned(c), r.extents.listUnchecked()
 		databaseScan = r.databaseScan
 		for _, id := range s.config.Extents.ListUnreliable(r.id) {
-			if c.IsStageClosed(id.Stage().Index) {
+			if c.IsStageClosed(id.UploadID().Index) {
 				damaged[id] = true
 			}
 		}
@@ -91,10 +91,10 @@ func findCompleteIndex(missing []uncheckedExtent, damaged map[model.ExtentID]boo
 		if !extent.isBeingCopied() {
 			return 0
 		}
-		stageIndexes = append(stageIndexes, extent.Extent.ID.Stage().Index)
+		stageIndexes = append(stageIndexes, extent.Extent.ID.UploadID().Index)
 	}
 	for id := range damaged {
-		stageIndexes = append(stageIndexes, id.Stage().Index)
+		stageIndexes = append(stageIndexes, id.UploadID().Index)
 	}
 	if len(stageIndexes) == 0 {
 		return 0

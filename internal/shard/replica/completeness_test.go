@@ -95,7 +95,7 @@ func TestScanExtents_remembersALostExtentWhoseFileHasReturned(t *testing.T) {
 
 func TestStore_refusesAVersionThatItHasNotApplied(t *testing.T) {
 	r := newTestReplica(t, Config{}, catalog.MemoryStore{})
-	version := model.Snapshot{Repo: model.NewRepoID(r.id), Seq: 1}
+	version := model.LayerID{Repo: model.NewRepoID(r.id), Seq: 1}
 	require.NoError(t, r.catalog.Apply(1, &catalog.Command{Create: &model.Repository{Name: "a/b", State: model.RepoState{ID: version.Repo}}}).Err)
 	_, err := r.store.readRows(t.Context(), &chunkcache.RowsRequest{Extent: model.NewRowExtent(version, 0, 1), End: 1})
 	require.Equal(t, status.Unavailable, status.GetCode(err))
@@ -119,7 +119,7 @@ func TestStore_GetCopyProgress_precedesEveryMissingExtent(t *testing.T) {
 		require.Equal(t, f.catalog.GetAppliedIndex(), appliedIndex)
 		require.Equal(t, expected, completeIndex, reason)
 	}
-	stages := []model.Stage{f.openStage(), f.openStage(), f.openStage()}
+	stages := []model.UploadID{f.openStage(), f.openStage(), f.openStage()}
 	for _, stage := range stages {
 		f.commitChange(model.Change{AddedExtents: []model.Extent{{ID: stage.NewExtentID(0)}}}, stage.Index)
 	}

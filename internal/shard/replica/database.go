@@ -67,7 +67,7 @@ func (r *Replica) repairDatabase(ctx context.Context, id model.RepoID, damage er
 		if r.rewindDatabase(ctx, id) {
 			return nil, nil
 		}
-		err := r.replaceAndUpdateDatabase(ctx, model.Snapshot{Repo: id, Seq: logged.FirstSeq - 1})
+		err := r.replaceAndUpdateDatabase(ctx, model.LayerID{Repo: id, Seq: logged.FirstSeq - 1})
 		if err == nil || errors.Is(err, errDatabaseLost) || !r.isReleaseCommitted(ctx, id) {
 			slog.Error("replacing a damaged repository database", "repository_id", id, "error", damage)
 			repairCounter.RecordResult(err)
@@ -91,7 +91,7 @@ func (r *Replica) isReleaseCommitted(ctx context.Context, id model.RepoID) bool 
 		ctx, cancel := context.WithTimeout(ctx, transport.ShortTimeout)
 		defer cancel()
 		// No database reaches this seq, so node sends only an error.
-		_, err := r.copyDatabase(ctx, node, model.Snapshot{Repo: id, Seq: math.MaxInt64}, appliedIndex, r.config.DataDirectory)
+		_, err := r.copyDatabase(ctx, node, model.LayerID{Repo: id, Seq: math.MaxInt64}, appliedIndex, r.config.DataDirectory)
 		return status.GetCode(err) == status.NotFound
 	}) || r.isReleased(id)
 }
@@ -102,7 +102,7 @@ func (r *Replica) isReleased(id model.RepoID) bool {
 }
 
 // replaceAndUpdateDatabase also restores what concurrent checkpoints have added to the replaced file.
-func (r *Replica) replaceAndUpdateDatabase(ctx context.Context, stored model.Snapshot) error {
+func (r *Replica) replaceAndUpdateDatabase(ctx context.Context, stored model.LayerID) error {
 	for {
 		if err := r.replaceDatabase(ctx, stored, r.config.DataDirectory); err != nil {
 			return err
@@ -131,16 +131,16 @@ func (r *Replica) rewindDatabase(ctx context.Context, id model.RepoID) bool {
 		update, state = c.GetDatabaseUpdate(repository), &repository.State
 	})
 	return err == nil && len(state.Epochs) > 0 && len(update.Effects.Indexes) > 0 &&
-		r.writeEffects(ctx, update, repodb.AppendEffects) == nil && r.verifyDatabase(ctx, state.GetSnapshot()) == nil
+		r.writeEffects(ctx, update, repodb.AppendEffects) == nil && r.verifyDatabase(ctx, state.GetLayerID()) == nil
 }
 
-func (r *Replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot, dataDirectory string) error {
-	if snapshot.Seq == 0 {
-		return r.removeDatabase(snapshot.Repo) // The log still has every effect.
+func (r *Replica) replaceDatabase(ctx context.Context, layerID model.LayerID, dataDirectory string) error {
+	if layerID.Seq == 0 {
+		return r.removeDatabase(layerID.Repo) // The log still has every effect.
 	}
 	directory := repodb.GetShardDirectory(dataDirectory, r.id)
 	if err := repodb.CreateShardDirectory(directory); err != nil {
-		return status.Errorf(status.Unavailable, "create the directory for the database of repository %s: %v", snapshot.Repo, err)
+		return status.Errorf(status.Unavailable, "create the directory for the database of repository %s: %v", layerID.Repo, err)
 	}
 	var failures error
 	replicas := r.config.Directory.GetReplicas(r.id)
@@ -149,7 +149,7 @@ func (r *Replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot, 
 		if node == r.config.Network.Self() {
 			continue
 		}
-		_, err := r.copyDatabase(ctx, node, snapshot, 0, dataDirectory)
+		_, err := r.copyDatabase(ctx, node, layerID, 0, dataDirectory)
 		if err == nil {
 			return durable.SyncDirectory(directory)
 		}
@@ -157,12 +157,12 @@ func (r *Replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot, 
 		isAbsent = isAbsent && (status.GetCode(err) == status.Corrupt || status.GetCode(err) == status.NotFound)
 	}
 	if isLost {
-		return fmt.Errorf("repository %s at seq %d: %w", snapshot.Repo, snapshot.Seq, errDatabaseLost)
+		return fmt.Errorf("repository %s at seq %d: %w", layerID.Repo, layerID.Seq, errDatabaseLost)
 	}
 	if isAbsent {
-		return fmt.Errorf("repository %s at seq %d: %w", snapshot.Repo, snapshot.Seq, errDatabaseAbsent)
+		return fmt.Errorf("repository %s at seq %d: %w", layerID.Repo, layerID.Seq, errDatabaseAbsent)
 	}
-	return status.Errorf(status.Unavailable, "no replica supplied an intact database of repository %s: %v", snapshot.Repo, failures)
+	return status.Errorf(status.Unavailable, "no replica supplied an intact database of repository %s: %v", layerID.Repo, failures)
 }
 
 // getCopyDirectory returns the directory of unfinished database copies, which Open removes.
@@ -173,22 +173,22 @@ func getCopyDirectory(dataDirectory string) string {
 // copyDatabase replaces the file in dataDirectory with that of node, which is at snapshot.Seq or
 // later, and returns its size. The caller creates and syncs the directory. It returns NotFound
 // only if node has applied the log up to minAppliedIndex.
-func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot, minAppliedIndex uint64, dataDirectory string) (int64, error) {
+func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, layerID model.LayerID, minAppliedIndex uint64, dataDirectory string) (int64, error) {
 	copyContent := func(file io.Writer, content io.Reader) error {
 		_, err := io.Copy(file, content)
 		return err
 	}
-	return r.downloadDatabase(ctx, node, snapshot, minAppliedIndex, copyContent, func(temporaryPath string) error {
-		return r.changeDatabaseEntry(dataDirectory, snapshot.Repo, func() error {
-			return r.renameDownload(snapshot.Repo, temporaryPath, repodb.GetPath(dataDirectory, snapshot.Repo))
+	return r.downloadDatabase(ctx, node, layerID, minAppliedIndex, copyContent, func(temporaryPath string) error {
+		return r.changeDatabaseEntry(dataDirectory, layerID.Repo, func() error {
+			return r.renameDownload(layerID.Repo, temporaryPath, repodb.GetPath(dataDirectory, layerID.Repo))
 		})
 	})
 }
 
 // downloadDatabase has write fill a temporary file from the database of node, syncs that file and passes it to commit.
-func (r *Replica) downloadDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot, minAppliedIndex uint64,
+func (r *Replica) downloadDatabase(ctx context.Context, node model.NodeID, layerID model.LayerID, minAppliedIndex uint64,
 	write func(file io.Writer, content io.Reader) error, commit func(temporaryPath string) error) (size int64, err error) {
-	body, err := snapshot.MarshalMsg(nil)
+	body, err := layerID.MarshalMsg(nil)
 	if err != nil {
 		return 0, err
 	}
@@ -230,12 +230,12 @@ func (r *Replica) renameDownload(id model.RepoID, temporaryPath, path string) er
 // It answers NotFound only if the repository is released or not yet known here, and Corrupt
 // only if the file lacks something that this replica has applied.
 func (s *Store) serveDatabase(w http.ResponseWriter, request *http.Request) error {
-	var snapshot model.Snapshot
-	if err := transport.DecodeBody(request, &snapshot); err != nil {
+	var layerID model.LayerID
+	if err := transport.DecodeBody(request, &layerID); err != nil {
 		return err
 	}
-	snapshot.EffectID = 0 // The file may have pruned that version.
-	r, err := s.getReplica(snapshot.Repo.Shard())
+	layerID.EffectID = 0 // The file may have pruned that version.
+	r, err := s.getReplica(layerID.Repo.Shard())
 	if err != nil {
 		return err
 	}
@@ -245,37 +245,37 @@ func (s *Store) serveDatabase(w http.ResponseWriter, request *http.Request) erro
 		return status.Errorf(status.Unavailable, "the replica has applied entry %d of shard %d, expected %d", appliedIndex, r.id, minAppliedIndex)
 	}
 	var update catalog.DatabaseUpdate
-	err = r.viewUnreleased(snapshot.Repo, func(c *catalog.Catalog, repository *model.Repository) { update = c.GetDatabaseUpdate(repository) })
+	err = r.viewUnreleased(layerID.Repo, func(c *catalog.Catalog, repository *model.Repository) { update = c.GetDatabaseUpdate(repository) })
 	if err != nil {
 		return err
 	}
 	appliedSeq := update.Effects.FirstSeq - 1 + uint64(len(update.Effects.Indexes))
-	if appliedSeq < snapshot.Seq {
-		return status.Errorf(status.Unavailable, "the replica has applied seq %d of repository %s, expected %d", appliedSeq, snapshot.Repo, snapshot.Seq)
+	if appliedSeq < layerID.Seq {
+		return status.Errorf(status.Unavailable, "the replica has applied seq %d of repository %s, expected %d", appliedSeq, layerID.Repo, layerID.Seq)
 	}
 	// This replica does not repair here: two damaged replicas would wait for each other.
-	if update.Effects.FirstSeq <= snapshot.Seq {
-		defer r.removeDatabaseIfReleased(snapshot.Repo)
+	if update.Effects.FirstSeq <= layerID.Seq {
+		defer r.removeDatabaseIfReleased(layerID.Repo)
 		if err := r.writeEffects(request.Context(), update, repodb.AppendEffects); err != nil {
 			return err
 		}
 	}
-	if err := r.verifyDatabase(request.Context(), snapshot); err != nil {
+	if err := r.verifyDatabase(request.Context(), layerID); err != nil {
 		return err
 	}
 	if minAppliedIndex == 0 { // A repair has to try the next replica. A snapshot takes the file for its pinned versions.
-		if err := r.checkRecoveredHistory(request.Context(), snapshot.Repo); err != nil {
+		if err := r.checkRecoveredHistory(request.Context(), layerID.Repo); err != nil {
 			return err
 		}
 	}
-	return r.readDatabaseFile(request.Context(), snapshot, minAppliedIndex, appliedSeq, func(content io.Reader) {
+	return r.readDatabaseFile(request.Context(), layerID, minAppliedIndex, appliedSeq, func(content io.Reader) {
 		_, err := io.Copy(w, content)
 		transport.AbortStreamOnError(err)
 	})
 }
 
-func (r *Replica) verifyDatabase(ctx context.Context, snapshot model.Snapshot) error {
-	_, err := worker.Call(ctx, r.config.Workers, snapshot.Repo, actorapi.VerifyDatabase, &snapshot)
+func (r *Replica) verifyDatabase(ctx context.Context, layerID model.LayerID) error {
+	_, err := worker.Call(ctx, r.config.Workers, layerID.Repo, actorapi.VerifyDatabase, &layerID)
 	return err
 }
 

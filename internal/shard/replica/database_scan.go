@@ -32,12 +32,12 @@ func (s databaseScanState) isCopying() bool {
 	return s.isIncomplete && s.failedScanCount < stalledCopyCount
 }
 
-// getStoredSnapshot returns the version that the database of repository must have reached. Seq is 0 if it needs none.
-func getStoredSnapshot(c *catalog.Catalog, repository *model.Repository) model.Snapshot {
+// getStoredLayerID returns the version that the database of repository must have reached. Seq is 0 if it needs none.
+func getStoredLayerID(c *catalog.Catalog, repository *model.Repository) model.LayerID {
 	if catalog.IsReleased(repository) {
-		return model.Snapshot{Repo: repository.State.ID}
+		return model.LayerID{Repo: repository.State.ID}
 	}
-	return model.Snapshot{Repo: repository.State.ID, Seq: c.GetLoggedEffects(repository).FirstSeq - 1}
+	return model.LayerID{Repo: repository.State.ID, Seq: c.GetLoggedEffects(repository).FirstSeq - 1}
 }
 
 func (r *Replica) runDatabaseScans() {
@@ -58,7 +58,7 @@ func (r *Replica) runDatabaseScans() {
 func (r *Replica) scanDatabases() error {
 	var epoch model.RecoveryEpoch
 	scanned, err := QueryCatalog(r, func(c *catalog.Catalog) *catalog.Catalog {
-		epoch = c.GetRecovery().Epoch
+		epoch = c.GetPinRebuild().Epoch
 		return c
 	})
 	if err != nil {
@@ -66,7 +66,7 @@ func (r *Replica) scanDatabases() error {
 	}
 	err = r.visitDatabases(func(*model.Repository) bool { return true }, r.copyDatabaseIfMissing)
 	r.mutex.Lock()
-	isCurrent := r.catalog == scanned && r.catalog.GetRecovery().Epoch == epoch
+	isCurrent := r.catalog == scanned && r.catalog.GetPinRebuild().Epoch == epoch
 	if isCurrent && err == nil {
 		r.databaseScan = databaseScanState{}
 	} else if isCurrent {
@@ -74,22 +74,22 @@ func (r *Replica) scanDatabases() error {
 	}
 	r.mutex.Unlock()
 	isCollected := func(repository *model.Repository) bool { return repository.State.Collected.End > 0 }
-	return cmp.Or(err, r.visitDatabases(isCollected, func(ctx context.Context, stored model.Snapshot) error {
+	return cmp.Or(err, r.visitDatabases(isCollected, func(ctx context.Context, stored model.LayerID) error {
 		r.shrinkDatabase(ctx, stored)
 		return nil
 	}))
 }
 
 // visitDatabases calls visit concurrently for each selected repository that may have a database, and returns the first error.
-func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit func(context.Context, model.Snapshot) error) error {
+func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit func(context.Context, model.LayerID) error) error {
 	var group errgroup.Group
 	group.SetLimit(databaseCopyConcurrency)
 	for lastID := (model.RepoID{}); ; {
-		var page []model.Snapshot
+		var page []model.LayerID
 		rowCount, err := QueryCatalog(r, func(c *catalog.Catalog) (rowCount int) {
 			for repository := range c.ListByID(lastID) {
-				mayHaveDroppedEffects := c.GetRecovery().Epoch > 0 && !catalog.IsReleased(repository)
-				if stored := getStoredSnapshot(c, repository); (stored.Seq > 0 || mayHaveDroppedEffects) && isSelected(repository) {
+				mayHaveDroppedEffects := c.GetPinRebuild().Epoch > 0 && !catalog.IsReleased(repository)
+				if stored := getStoredLayerID(c, repository); (stored.Seq > 0 || mayHaveDroppedEffects) && isSelected(repository) {
 					page = append(page, stored)
 				}
 				lastID = repository.State.ID
@@ -109,7 +109,7 @@ func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit 
 	}
 }
 
-func (r *Replica) checkStoredDatabase(ctx context.Context, stored model.Snapshot) error {
+func (r *Replica) checkStoredDatabase(ctx context.Context, stored model.LayerID) error {
 	if stored.Seq > 0 {
 		if err := repodb.CheckStoredSeq(r.config.DataDirectory, stored); err != nil {
 			return err
@@ -121,7 +121,7 @@ func (r *Replica) checkStoredDatabase(ctx context.Context, stored model.Snapshot
 	return nil
 }
 
-func (r *Replica) copyDatabaseIfMissing(ctx context.Context, stored model.Snapshot) error {
+func (r *Replica) copyDatabaseIfMissing(ctx context.Context, stored model.LayerID) error {
 	damage := r.checkStoredDatabase(ctx, stored)
 	if status.GetCode(damage) != status.Corrupt {
 		return damage

@@ -26,7 +26,7 @@ func TestStore_serveDatabase_reportsNoDamageWhileLagging(t *testing.T) {
 	r := newTestReplica(t, Config{}, catalog.MemoryStore{})
 	id := model.NewRepoID(r.id)
 	require.NoError(t, r.catalog.Apply(1, &catalog.Command{Create: &model.Repository{Name: "a/b", State: model.RepoState{ID: id}}}).Err)
-	body, err := (&model.Snapshot{Repo: id, Seq: 1}).MarshalMsg(nil)
+	body, err := (&model.LayerID{Repo: id, Seq: 1}).MarshalMsg(nil)
 	require.NoError(t, err)
 
 	err = r.store.serveDatabase(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, databasePath, bytes.NewReader(body)))

@@ -112,11 +112,11 @@ func (r *Replica) openExportedDatabase(id model.RepoID, index uint64) (file *os.
 
 // readDatabaseFile calls read with the file for the receiver of snapshot, which is a version of the checkpoint at index.
 // If the tables were ahead of that checkpoint when its export began, it writes a checkpoint for the receiver's next fetch and fails.
-func (r *Replica) readDatabaseFile(ctx context.Context, snapshot model.Snapshot, index, appliedSeq uint64, read func(io.Reader)) error {
-	file, state, err := r.openExportedDatabase(snapshot.Repo, index)
+func (r *Replica) readDatabaseFile(ctx context.Context, layerID model.LayerID, index, appliedSeq uint64, read func(io.Reader)) error {
+	file, state, err := r.openExportedDatabase(layerID.Repo, index)
 	content := state.NewReader(file)
 	if file == nil && err == nil {
-		file, err = os.Open(repodb.GetPath(r.config.DataDirectory, snapshot.Repo))
+		file, err = os.Open(repodb.GetPath(r.config.DataDirectory, layerID.Repo))
 		content = file
 	}
 	if err != nil {
@@ -127,13 +127,13 @@ func (r *Replica) readDatabaseFile(ctx context.Context, snapshot model.Snapshot,
 	if state.TableSeq > appliedSeq {
 		if group, err := r.GetGroup(); err != nil || group.GetStatus().Leader != r.config.Network.Self() {
 			return status.Errorf(status.Unavailable, "the tables of repository %s are at seq %d, and this replica has applied seq %d and does not lead",
-				snapshot.Repo, state.TableSeq, appliedSeq)
+				layerID.Repo, state.TableSeq, appliedSeq)
 		}
 	}
 	// The next fetch would fail too if this replica cannot retain files or write a checkpoint at TableSeq.
-	if snapshot.Seq < state.TableSeq && state.TableSeq <= appliedSeq && r.config.Disk.CheckFreeBytes(diskspace.MinForExtents) == nil {
+	if layerID.Seq < state.TableSeq && state.TableSeq <= appliedSeq && r.config.Disk.CheckFreeBytes(diskspace.MinForExtents) == nil {
 		if group, err := r.GetGroup(); err == nil && group.Checkpoint(ctx) == nil {
-			return status.Errorf(status.Unavailable, "the tables of repository %s are at seq %d, expected at most %d", snapshot.Repo, state.TableSeq, snapshot.Seq)
+			return status.Errorf(status.Unavailable, "the tables of repository %s are at seq %d, expected at most %d", layerID.Repo, state.TableSeq, layerID.Seq)
 		}
 	}
 	read(content)

@@ -37,7 +37,7 @@ func (r *Replica) OnExtentDrop(key catalog.ExtentKey) {
 // OnStageClose implements catalog.Observer.
 func (r *Replica) OnStageClose(index, nonce uint64, published []model.Extent) {
 	for ordinal := range uint64(model.StageExtentCount) {
-		id := model.Stage{Shard: r.id, Index: index, Nonce: nonce}.NewExtentID(ordinal)
+		id := model.UploadID{Shard: r.id, Index: index, Nonce: nonce}.NewExtentID(ordinal)
 		if !slices.ContainsFunc(published, func(extent model.Extent) bool { return extent.ID == id }) {
 			r.config.Extents.Retire(id)
 		}
@@ -134,7 +134,7 @@ func (r *Replica) scanExtents() error {
 	}
 	for id := range unpublished {
 		// Only a stage that was closed before the first page can have left garbage.
-		if stage := id.Stage().Index; stage <= appliedIndex && openStages[stage] == 0 {
+		if stage := id.UploadID().Index; stage <= appliedIndex && openStages[stage] == 0 {
 			r.config.Extents.Retire(id)
 		}
 	}

@@ -62,9 +62,9 @@ func (f *extentFixture) applyCommand(command catalog.Command) uint64 {
 	return outcome.Index
 }
 
-func (f *extentFixture) openStage() model.Stage {
+func (f *extentFixture) openStage() model.UploadID {
 	const nonce = 77
-	return model.Stage{Shard: f.id, Index: f.applyCommand(catalog.Command{OpenStage: nonce}), Nonce: nonce}
+	return model.UploadID{Shard: f.id, Index: f.applyCommand(catalog.Command{OpenStage: nonce}), Nonce: nonce}
 }
 
 func (f *extentFixture) writeFile(id model.ExtentID) model.ExtentID {
@@ -80,7 +80,7 @@ func TestSyncExtents_followsEventsWithoutReadingOtherExtents(t *testing.T) {
 	f := newExtentFixture(t)
 	var others model.Change
 	for ordinal := range uint64(50_000) {
-		others.AddedExtents = append(others.AddedExtents, model.Extent{ID: model.Stage{Shard: f.id, Index: 1}.NewExtentID(ordinal)})
+		others.AddedExtents = append(others.AddedExtents, model.Extent{ID: model.UploadID{Shard: f.id, Index: 1}.NewExtentID(ordinal)})
 	}
 	f.commitChange(others)
 	checkpoint := f.catalog.BeginCheckpoint()
@@ -123,7 +123,7 @@ func TestScanExtents_findsMissingExtentsAndGarbageOnEveryPage(t *testing.T) {
 	missing := change.AddedExtents[2*extentPageSize].ID
 	require.NoError(t, os.Remove(filepath.Join(f.directory, "1", missing.String())))
 	garbage, pendingPack := f.writeFile(closed.NewExtentID(1<<20)), f.writeFile(open.NewExtentID(0))
-	future := f.writeFile(model.Stage{Shard: f.id, Index: 100}.NewExtentID(0))
+	future := f.writeFile(model.UploadID{Shard: f.id, Index: 100}.NewExtentID(0))
 
 	require.NoError(t, f.scanExtents())
 	require.False(t, f.store.IsComplete(f.id))

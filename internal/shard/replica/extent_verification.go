@@ -59,7 +59,7 @@ func selectDueExtents(
 		if attempts[id] == nil {
 			attempts[id] = &verificationAttempt{backoff: verificationBackoff}
 		}
-		if attempt, shard := attempts[id], id.Stage().Shard; !now.Before(attempt.nextTime) {
+		if attempt, shard := attempts[id], id.UploadID().Shard; !now.Before(attempt.nextTime) {
 			attempt.nextTime = now.Add(attempt.backoff.NextDelay())
 			if due[shard] == nil {
 				due[shard] = map[model.ExtentID]bool{}
@@ -117,7 +117,7 @@ func (s *Store) verifyRepositoryExtents(ctx context.Context, r *Replica, id mode
 		if len(unverified) == 0 {
 			return nil
 		}
-		version, loadErr := s.loadVersion(ctx, model.Snapshot{Repo: id, Seq: seq})
+		version, loadErr := s.loadVersion(ctx, model.LayerID{Repo: id, Seq: seq})
 		if loadErr != nil {
 			err = loadErr
 			continue
@@ -152,14 +152,14 @@ func (s *Store) adoptVerifiedCopy(ctx context.Context, extent model.Extent) bool
 }
 
 // loadVersion is ExportLayer for a snapshot whose effect id is unknown.
-func (s *Store) loadVersion(ctx context.Context, snapshot model.Snapshot) (*layer.Layer, error) {
-	stored, loadErr := repodb.Load(nil, s.config.DataDirectory, snapshot, 0)
+func (s *Store) loadVersion(ctx context.Context, layerID model.LayerID) (*layer.Layer, error) {
+	stored, loadErr := repodb.Load(nil, s.config.DataDirectory, layerID, 0)
 	if loadErr != nil {
 		stored = new(layer.Layer) // A repository has no database before its first checkpoint.
 	}
-	version, err := s.replayLog(ctx, snapshot, stored)
-	if err == nil && version.Seq != snapshot.Seq {
-		err = errors.Join(fmt.Errorf("the replica has sequence number %d, expected %d", version.Seq, snapshot.Seq), loadErr)
+	version, err := s.replayLog(ctx, layerID, stored)
+	if err == nil && version.Seq != layerID.Seq {
+		err = errors.Join(fmt.Errorf("the replica has sequence number %d, expected %d", version.Seq, layerID.Seq), loadErr)
 	}
 	return version, err
 }

@@ -12,7 +12,7 @@ import (
 
 // PullExtent stores a published extent, or one of an open stage, on this node.
 func (s *Store) PullExtent(ctx context.Context, call *PullExtentCall) (*actorapi.Empty, error) {
-	r, err := s.getReplica(call.ID.Stage().Shard)
+	r, err := s.getReplica(call.ID.UploadID().Shard)
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func (r *Replica) getSealedDirectory(index uint64) string {
 }
 
 // sealIncomingDatabases durably assigns the incoming copies of databases to the checkpoint at index.
-func (r *Replica) sealIncomingDatabases(databases []model.Snapshot, index uint64) error {
+func (r *Replica) sealIncomingDatabases(databases []model.LayerID, index uint64) error {
 	sealed := r.getSealedDirectory(index)
 	if err := errors.Join(r.removeUnlistedFiles(r.getIncomingDirectory(), databases), os.RemoveAll(sealed)); err != nil {
 		return err

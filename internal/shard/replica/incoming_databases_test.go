@@ -37,23 +37,23 @@ func startSnapshotReceiver(t *testing.T, freeBytes int64, content string) *Repli
 	return r
 }
 
-func requireDatabaseCopies(t *testing.T, r *Replica, databases []model.Snapshot) {
+func requireDatabaseCopies(t *testing.T, r *Replica, databases []model.LayerID) {
 	require.Eventually(t, func() bool { // A dial can time out on a busy machine.
 		return r.copyDatabases(t.Context(), 1, databases, snapshotIndex) == nil
 	}, time.Minute, time.Millisecond)
 }
 
 // createLocalRepository adds a repository with one effect to the catalog of r at previousIndex.
-func createLocalRepository(t *testing.T, r *Replica, id model.RepoID) model.Snapshot {
+func createLocalRepository(t *testing.T, r *Replica, id model.RepoID) model.LayerID {
 	state := model.RepoState{ID: id, Seq: 1, EffectID: 1}
 	require.NoError(t, r.catalog.Apply(previousIndex, &catalog.Command{Create: &model.Repository{Name: "a/b", State: state}}).Err)
-	return state.GetSnapshot()
+	return state.GetLayerID()
 }
 
 // copyOneDatabase returns a replica at previousIndex that has copied a database, and the final path of that.
-func copyOneDatabase(t *testing.T, freeBytes int64) (r *Replica, databases []model.Snapshot, path string) {
+func copyOneDatabase(t *testing.T, freeBytes int64) (r *Replica, databases []model.LayerID, path string) {
 	r = startSnapshotReceiver(t, freeBytes, "database")
-	databases = []model.Snapshot{{Repo: model.NewRepoID(r.id), Seq: 40}}
+	databases = []model.LayerID{{Repo: model.NewRepoID(r.id), Seq: 40}}
 	createLocalRepository(t, r, databases[0].Repo)
 	requireDatabaseCopies(t, r, databases)
 	return r, databases, repodb.GetPath(r.config.DataDirectory, databases[0].Repo)
@@ -72,11 +72,11 @@ func writeDatabase(t *testing.T, dataDirectory string, id model.RepoID, lastSeq 
 }
 
 // copyPrunedDatabase returns a replica that stored the version local, and has copied a database that has pruned it.
-func copyPrunedDatabase(t *testing.T, freeBytes int64) (r *Replica, local model.Snapshot) {
+func copyPrunedDatabase(t *testing.T, freeBytes int64) (r *Replica, local model.LayerID) {
 	return copyLaterDatabase(t, freeBytes, housekeeping.RecentVersionCount+1)
 }
 
-func copyLaterDatabase(t *testing.T, freeBytes int64, sourceSeq uint64) (r *Replica, local model.Snapshot) {
+func copyLaterDatabase(t *testing.T, freeBytes int64, sourceSeq uint64) (r *Replica, local model.LayerID) {
 	id := model.NewRepoID(1)
 	r = startSnapshotReceiver(t, freeBytes, writeDatabase(t, t.TempDir(), id, sourceSeq))
 	local = createLocalRepository(t, r, id)
@@ -85,7 +85,7 @@ func copyLaterDatabase(t *testing.T, freeBytes int64, sourceSeq uint64) (r *Repl
 	require.NoError(t, err)
 	t.Cleanup(workers.Close)
 	r.config.Workers = workers
-	requireDatabaseCopies(t, r, []model.Snapshot{{Repo: id, Seq: sourceSeq}})
+	requireDatabaseCopies(t, r, []model.LayerID{{Repo: id, Seq: sourceSeq}})
 	return r, local
 }
 
@@ -107,14 +107,14 @@ func TestCopyDatabases_keepsTheLocalVersionOnALowDisk(t *testing.T) {
 
 		// A checkpoint of the previous state replaces the local file, and the fetch is resumed without its source.
 		writeDatabase(t, r.config.DataDirectory, local.Repo, local.Seq+1)
-		databases := []model.Snapshot{{Repo: local.Repo, Seq: housekeeping.RecentVersionCount + 1}}
+		databases := []model.LayerID{{Repo: local.Repo, Seq: housekeeping.RecentVersionCount + 1}}
 		r.config.Network = nil
 		require.NoError(t, r.copyDatabases(t.Context(), 1, databases, snapshotIndex))
 		require.NoError(t, r.sealIncomingDatabases(databases, snapshotIndex))
 		require.NoError(t, r.installIncomingDatabases(loadedIndex))
 		r.finishInstallation(loadedIndex)
 
-		expected := map[uint64]model.Snapshot{previousIndex: local, snapshotIndex: databases[0]}[loadedIndex]
+		expected := map[uint64]model.LayerID{previousIndex: local, snapshotIndex: databases[0]}[loadedIndex]
 		require.NoError(t, repodb.Verify(r.config.DataDirectory, expected))
 		paths, err := listPaths(repodb.GetShardDirectory(r.config.DataDirectory, r.id))
 		require.NoError(t, err)

@@ -26,8 +26,8 @@ const (
 	minFreeBytesForDeltas = diskspace.MinForWrites + 32<<20
 )
 
-func (r *Replica) getDeltaPath(snapshot model.Snapshot) string {
-	return fmt.Sprintf("%s-%x%s", repodb.GetPath(r.getIncomingDirectory(), snapshot.Repo), snapshot.EffectID, deltaSuffix)
+func (r *Replica) getDeltaPath(layerID model.LayerID) string {
+	return fmt.Sprintf("%s-%x%s", repodb.GetPath(r.getIncomingDirectory(), layerID.Repo), layerID.EffectID, deltaSuffix)
 }
 
 func listDeltaPaths(directory string) (deltaPaths []string) {
@@ -56,10 +56,10 @@ func (r *Replica) openDeltaBase(id model.RepoID) (*os.File, error) {
 }
 
 // copyDatabaseDelta is like copyDatabase, but stores the difference from base in the incoming directory.
-func (r *Replica) copyDatabaseDelta(ctx context.Context, source model.NodeID, snapshot model.Snapshot, index uint64, base *os.File) (int64, error) {
+func (r *Replica) copyDatabaseDelta(ctx context.Context, source model.NodeID, layerID model.LayerID, index uint64, base *os.File) (int64, error) {
 	encodeDelta := func(file io.Writer, content io.Reader) error { return pagedelta.Encode(file, base, content) }
-	return r.downloadDatabase(ctx, source, snapshot, index, encodeDelta, func(temporaryPath string) error {
-		return r.renameDownload(snapshot.Repo, temporaryPath, r.getDeltaPath(snapshot))
+	return r.downloadDatabase(ctx, source, layerID, index, encodeDelta, func(temporaryPath string) error {
+		return r.renameDownload(layerID.Repo, temporaryPath, r.getDeltaPath(layerID))
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 // ListLostDatabases returns the repositories whose database lacks the current version, also after an attempt to copy it.
 func (r *Replica) ListLostDatabases(ctx context.Context) (ids []model.RepoID, err error) {
 	var mutex sync.Mutex
-	err = r.visitDatabases(func(*model.Repository) bool { return ctx.Err() == nil }, func(_ context.Context, stored model.Snapshot) error {
+	err = r.visitDatabases(func(*model.Repository) bool { return ctx.Err() == nil }, func(_ context.Context, stored model.LayerID) error {
 		damage := r.checkStoredDatabase(ctx, stored)
 		if status.GetCode(damage) == status.Corrupt {
 			_ = r.copyDatabaseIfMissing(ctx, stored) // The next check decides, whatever has prevented the copy.

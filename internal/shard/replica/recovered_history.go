@@ -13,14 +13,14 @@ import (
 // the checkpoint and lacks the current version. The log may never reach such a file. See journal/bugs/database-ahead-of-log.md.
 func (r *Replica) checkRecoveredHistory(ctx context.Context, id model.RepoID) error {
 	var update catalog.DatabaseUpdate
-	var current model.Snapshot
+	var current model.LayerID
 	isRecovered := false
 	err := r.viewUnreleased(id, func(c *catalog.Catalog, repository *model.Repository) {
-		if isRecovered = c.GetRecovery().Epoch > 0; isRecovered {
-			update, current = c.GetDatabaseUpdate(repository), repository.State.GetSnapshot()
+		if isRecovered = c.GetPinRebuild().Epoch > 0; isRecovered {
+			update, current = c.GetDatabaseUpdate(repository), repository.State.GetLayerID()
 		}
 	})
-	if !isRecovered || !repodb.IsAhead(r.config.DataDirectory, model.Snapshot{Repo: id, Seq: update.Effects.FirstSeq - 1}) {
+	if !isRecovered || !repodb.IsAhead(r.config.DataDirectory, model.LayerID{Repo: id, Seq: update.Effects.FirstSeq - 1}) {
 		return err
 	}
 	if current.Seq == 0 {

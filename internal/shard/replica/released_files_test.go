@@ -20,7 +20,7 @@ func TestRemoveReleasedFiles_requiresALaterSnapshot(t *testing.T) {
 		f.applyCommand(catalog.Command{Create: &model.Repository{Name: "a/" + id.String(), State: model.RepoState{ID: id, Seq: 1}}})
 		require.NoError(t, os.WriteFile(repodb.GetPath(f.directory, id), nil, 0o600))
 	}
-	databases, appliedIndex := []model.Snapshot{{Repo: keptID, Seq: 1}}, f.catalog.GetAppliedIndex()
+	databases, appliedIndex := []model.LayerID{{Repo: keptID, Seq: 1}}, f.catalog.GetAppliedIndex()
 	require.NoError(t, f.removeReleasedFiles(databases, appliedIndex))
 	require.FileExists(t, repodb.GetPath(f.directory, releasedID))
 	require.NoError(t, f.removeReleasedFiles(databases, appliedIndex+1))

@@ -174,9 +174,9 @@ func (r *Replica) Apply(index uint64, data []byte) any {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	previousEpoch := r.catalog.GetRecovery().Epoch
+	previousEpoch := r.catalog.GetPinRebuild().Epoch
 	outcome := r.catalog.Apply(index, command)
-	if r.catalog.GetRecovery().Epoch != previousEpoch { // See checkRecoveredHistory.
+	if r.catalog.GetPinRebuild().Epoch != previousEpoch { // See checkRecoveredHistory.
 		r.databaseScan = databaseScanState{isIncomplete: true}
 		r.databaseScanSignal.Notify()
 	}

@@ -50,7 +50,7 @@ func (r *Replica) updateTables(ctx context.Context, request *actorapi.Checkpoint
 
 // shrinkDatabase prunes a database that has reached stored.Seq if enough of its versions have lost their
 // pins, or if it holds collected objects. It logs a failure and returns false.
-func (r *Replica) shrinkDatabase(ctx context.Context, stored model.Snapshot) bool {
+func (r *Replica) shrinkDatabase(ctx context.Context, stored model.LayerID) bool {
 	defer r.lockDatabase(stored.Repo).Unlock()
 	request := &actorapi.CheckpointRequest{Repo: stored.Repo, FirstSeq: stored.Seq + 1}
 	err := r.setRetention(request)
@@ -80,5 +80,5 @@ func (r *Replica) checkPinnedVersions(id model.RepoID) error {
 	if err != nil {
 		return err
 	}
-	return repodb.CheckVersions(r.config.DataDirectory, model.Snapshot{Repo: id}, seqs)
+	return repodb.CheckVersions(r.config.DataDirectory, model.LayerID{Repo: id}, seqs)
 }

@@ -54,7 +54,7 @@ func (s *Store) readLoggedRows(_ context.Context, request *actorapi.LoggedRowsRe
 	seq, position := extent.GetRowKey()
 	if int(position) < len(effect.Rows) {
 		data := effect.Rows[position].Data
-		if model.NewRowExtent(model.Snapshot{Repo: extent.Repo, Seq: seq, EffectID: effect.Change.EffectID}, position, int64(len(data))) == extent {
+		if model.NewRowExtent(model.LayerID{Repo: extent.Repo, Seq: seq, EffectID: effect.Change.EffectID}, position, int64(len(data))) == extent {
 			return &actorapi.Payload{Data: data}, nil
 		}
 	}

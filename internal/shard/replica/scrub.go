@@ -19,30 +19,30 @@ const scrubInterval = time.Minute
 func (r *Replica) runScrub() {
 	findNext := r.newScrubCursor()
 	for wait.Sleep(r.ctx, scrubInterval/2+rand.N(scrubInterval)) {
-		if snapshot := findNext(); snapshot.Seq > 0 {
+		if layerID := findNext(); layerID.Seq > 0 {
 			// A failed repair is counted, and tried again on the next use or pass.
-			_, _ = RunWithRepair(r.ctx, r, snapshot.Repo, func() (*actorapi.Empty, error) {
-				return nil, cmp.Or(r.verifyDatabase(r.ctx, snapshot), r.checkPinnedVersions(snapshot.Repo))
+			_, _ = RunWithRepair(r.ctx, r, layerID.Repo, func() (*actorapi.Empty, error) {
+				return nil, cmp.Or(r.verifyDatabase(r.ctx, layerID), r.checkPinnedVersions(layerID.Repo))
 			})
-			r.shrinkDatabase(r.ctx, snapshot)
+			r.shrinkDatabase(r.ctx, layerID)
 		}
 	}
 }
 
-// newScrubCursor returns a function that cycles through the results of getStoredSnapshot. It starts
+// newScrubCursor returns a function that cycles through the results of getStoredLayerID. It starts
 // at a random id, so that a node that restarts more often than a pass takes favors no database.
-func (r *Replica) newScrubCursor() func() model.Snapshot {
+func (r *Replica) newScrubCursor() func() model.LayerID {
 	lastID := model.NewRepoID(r.id)
-	return func() model.Snapshot {
-		snapshot, _ := QueryCatalog(r, func(c *catalog.Catalog) model.Snapshot {
+	return func() model.LayerID {
+		layerID, _ := QueryCatalog(r, func(c *catalog.Catalog) model.LayerID {
 			for _, afterID := range []model.RepoID{lastID, {}} {
 				for repository := range c.ListByID(afterID) {
-					return getStoredSnapshot(c, repository)
+					return getStoredLayerID(c, repository)
 				}
 			}
-			return model.Snapshot{Repo: lastID}
+			return model.LayerID{Repo: lastID}
 		})
-		lastID = snapshot.Repo
-		return snapshot
+		lastID = layerID.Repo
+		return layerID
 	}
 }

@@ -57,7 +57,7 @@ func TestReplica_removeOtherDatabases(t *testing.T) {
 	for _, id := range []model.RepoID{listed, unlisted} {
 		require.NoError(t, os.WriteFile(repodb.GetPath(directory, id), nil, 0o600))
 	}
-	require.NoError(t, r.removeOtherDatabases([]model.Snapshot{{Repo: listed}}))
+	require.NoError(t, r.removeOtherDatabases([]model.LayerID{{Repo: listed}}))
 	require.FileExists(t, repodb.GetPath(directory, listed))
 	require.NoFileExists(t, repodb.GetPath(directory, unlisted))
 }
@@ -67,7 +67,7 @@ func TestIsComplete_isFalseOnceExtentIsFoundDamaged(t *testing.T) {
 	extents, err := filestore.Open(filepath.Join(directory, "blobs"), cluster.StartNetwork(t, 1), cluster)
 	require.NoError(t, err)
 	defer extents.Close()
-	extent := model.Extent{ID: model.Stage{Shard: 1, Index: 1}.NewExtentID(0)}
+	extent := model.Extent{ID: model.UploadID{Shard: 1, Index: 1}.NewExtentID(0)}
 	file, err := chunkfile.NewWriter(extents.GetTemporaryDirectory(), 0)
 	require.NoError(t, err)
 	defer file.Close()
@@ -91,7 +91,7 @@ func TestIsComplete_isFalseOnceExtentIsFoundDamaged(t *testing.T) {
 
 func TestServeDatabase_doesNotReportReleaseBeforeApplyingTheCheckpoint(t *testing.T) {
 	r := newTestReplica(t, Config{}, catalog.MemoryStore{})
-	body, err := (&model.Snapshot{Repo: model.NewRepoID(r.id), Seq: 1}).MarshalMsg(nil)
+	body, err := (&model.LayerID{Repo: model.NewRepoID(r.id), Seq: 1}).MarshalMsg(nil)
 	require.NoError(t, err)
 	requestDatabase := func() status.Code {
 		request := httptest.NewRequest(http.MethodPost, "/database?min_applied_index=5", bytes.NewReader(body))

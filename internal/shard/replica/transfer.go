@@ -83,7 +83,7 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 	r.fetchMutex.Lock()
 	defer r.fetchMutex.Unlock()
 	defer func() { r.fetchEndTime = time.Now() }()
-	var databases []model.Snapshot
+	var databases []model.LayerID
 	hasCollections := false
 	export, err := r.openExport(ctx, source)
 	if err != nil {
@@ -92,7 +92,7 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 	defer export.Close()
 	imported, err := r.rows.ReadExport(export, func(key string, value []byte) {
 		if repository := catalog.DecodeRepositoryRow(key, value); !catalog.IsReleased(repository) && repository.State.Seq > 0 {
-			databases = append(databases, repository.State.GetSnapshot())
+			databases = append(databases, repository.State.GetLayerID())
 			hasCollections = hasCollections || repository.State.Collected.End > 0
 		}
 	})
@@ -151,7 +151,7 @@ func (r *Replica) openExport(ctx context.Context, source model.NodeID) (io.ReadC
 }
 
 // copyDatabases makes the shard's directory and the incoming directory hold the databases of the checkpoint at index.
-func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databases []model.Snapshot, index uint64) error {
+func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databases []model.LayerID, index uint64) error {
 	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
 	if err := repodb.CreateShardDirectory(directory); err != nil {
 		return err
@@ -162,17 +162,17 @@ func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 		return err
 	}
 	slots := semaphore.NewWeighted(databaseCopyConcurrency)
-	err = runPacedTasks(ctx, slots, time.Tick(databaseCopyRampInterval), databases, func(ctx context.Context, snapshot model.Snapshot) error {
-		if _, err := os.Stat(r.getDeltaPath(snapshot)); err == nil || repodb.CheckVersions(r.getIncomingDirectory(), snapshot, nil) == nil {
+	err = runPacedTasks(ctx, slots, time.Tick(databaseCopyRampInterval), databases, func(ctx context.Context, layerID model.LayerID) error {
+		if _, err := os.Stat(r.getDeltaPath(layerID)); err == nil || repodb.CheckVersions(r.getIncomingDirectory(), layerID, nil) == nil {
 			return nil
 		}
-		if err := repodb.Remove(r.getIncomingDirectory(), snapshot.Repo); err != nil {
+		if err := repodb.Remove(r.getIncomingDirectory(), layerID.Repo); err != nil {
 			return err
 		}
-		if path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo); stored[path] && r.verifyDatabase(ctx, snapshot) == nil {
+		if path := repodb.GetPath(r.config.DataDirectory, layerID.Repo); stored[path] && r.verifyDatabase(ctx, layerID) == nil {
 			return durable.SyncFile(path) // An earlier process may have died before it synced an append.
 		}
-		return r.copyDatabaseLimited(ctx, source, snapshot, index)
+		return r.copyDatabaseLimited(ctx, source, layerID, index)
 	})
 	if err != nil {
 		return err
@@ -184,19 +184,19 @@ func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 }
 
 // removeOtherDatabases removes every file of the shard's directory except the given databases.
-func (r *Replica) removeOtherDatabases(databases []model.Snapshot) error {
+func (r *Replica) removeOtherDatabases(databases []model.LayerID) error {
 	return r.removeUnlistedFiles(r.config.DataDirectory, databases)
 }
 
-func (r *Replica) removeUnlistedFiles(dataDirectory string, databases []model.Snapshot) error {
+func (r *Replica) removeUnlistedFiles(dataDirectory string, databases []model.LayerID) error {
 	directory := repodb.GetShardDirectory(dataDirectory, r.id)
 	stored, err := listPaths(directory)
-	for _, snapshot := range databases {
-		path := repodb.GetPath(dataDirectory, snapshot.Repo)
+	for _, layerID := range databases {
+		path := repodb.GetPath(dataDirectory, layerID.Repo)
 		delete(stored, path)
-		if stored[path+baseSuffix] && stored[r.getDeltaPath(snapshot)] {
+		if stored[path+baseSuffix] && stored[r.getDeltaPath(layerID)] {
 			delete(stored, path+baseSuffix)
-			delete(stored, r.getDeltaPath(snapshot))
+			delete(stored, r.getDeltaPath(layerID))
 		}
 	}
 	for path := range stored {
@@ -214,20 +214,20 @@ func listPaths(directory string) (map[string]bool, error) {
 	return paths, err
 }
 
-func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, snapshot model.Snapshot, index uint64) error {
+func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, layerID model.LayerID, index uint64) error {
 	if err := r.config.Disk.CheckFreeBytes(diskspace.MinForWrites); err != nil {
 		return err
 	}
 	dataDirectory := r.getIncomingDirectory()
-	copyFile := func() (int64, error) { return r.copyDatabase(ctx, source, snapshot, index, dataDirectory) }
+	copyFile := func() (int64, error) { return r.copyDatabase(ctx, source, layerID, index, dataDirectory) }
 	if appliedIndex, _ := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex); appliedIndex == 0 {
 		dataDirectory = r.config.DataDirectory // A replica without state has nothing to preserve.
 	} else if r.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil {
-		if base, err := r.openDeltaBase(snapshot.Repo); err != nil {
+		if base, err := r.openDeltaBase(layerID.Repo); err != nil {
 			dataDirectory = r.config.DataDirectory
 		} else {
 			defer base.Close()
-			copyFile = func() (int64, error) { return r.copyDatabaseDelta(ctx, source, snapshot, index, base) }
+			copyFile = func() (int64, error) { return r.copyDatabaseDelta(ctx, source, layerID, index, base) }
 		}
 	}
 	size, err := copyFile()
@@ -239,7 +239,7 @@ func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 	case status.NotFound:
 		return nil // The log after the checkpoint releases the repository.
 	case status.Corrupt:
-		if err = r.replaceDatabase(ctx, snapshot, dataDirectory); errors.Is(err, errDatabaseLost) || errors.Is(err, errDatabaseAbsent) {
+		if err = r.replaceDatabase(ctx, layerID, dataDirectory); errors.Is(err, errDatabaseLost) || errors.Is(err, errDatabaseAbsent) {
 			return nil // Only this repository fails. The scan after the installation asks the replicas again.
 		}
 	}

@@ -21,7 +21,7 @@ func TestCopyDatabases_skipsADatabaseOnlyIfTheSourceHasAppliedTheCheckpoint(t *t
 	source := newTestReplica(t, Config{}, catalog.MemoryStore{})
 	cluster.StartNetwork(t, 1).HandleHTTP("POST "+databasePath, transport.StreamHandler(source.store.serveDatabase))
 	r := newTestReplica(t, Config{DataDirectory: directory, Network: cluster.StartNetwork(t, 2), Disk: diskspace.NewMonitor(directory)}, catalog.MemoryStore{})
-	databases := []model.Snapshot{{Repo: model.NewRepoID(r.id), Seq: 1}}
+	databases := []model.LayerID{{Repo: model.NewRepoID(r.id), Seq: 1}}
 	source.Apply(checkpointIndex-1, nil)
 	require.ErrorContains(t, r.copyDatabases(t.Context(), 1, databases, checkpointIndex), "has applied entry 4")
 	source.Apply(checkpointIndex, nil)
@@ -38,6 +38,6 @@ func TestCopyDatabases_skipsADamagedDatabaseOnlyIfEveryReplicaReportsDamage(t *t
 		}
 		config := Config{DataDirectory: directory, Directory: cluster, Network: cluster.StartNetwork(t, 3), Disk: diskspace.NewMonitor(directory)}
 		r := newTestReplica(t, config, catalog.MemoryStore{})
-		require.Equal(t, expected, status.GetCode(r.copyDatabases(t.Context(), 1, []model.Snapshot{{Repo: model.NewRepoID(r.id), Seq: 1}}, 1)))
+		require.Equal(t, expected, status.GetCode(r.copyDatabases(t.Context(), 1, []model.LayerID{{Repo: model.NewRepoID(r.id), Seq: 1}}, 1)))
 	}
 }

@@ -22,8 +22,8 @@ type loggedEffect struct {
 
 // walkLog returns the oldest version that the logged effects lead from to snapshot, but none before seq.
 // It also returns those effects, newest first.
-func (d *Disk) walkLog(snapshot model.Snapshot, seq uint64) (base model.Snapshot, locations []wal.Location) {
-	for base = snapshot; base.Seq > seq; {
+func (d *Disk) walkLog(layerID model.LayerID, seq uint64) (base model.LayerID, locations []wal.Location) {
+	for base = layerID; base.Seq > seq; {
 		effect, found := d.effects[base.EffectID]
 		if !found {
 			break
@@ -34,37 +34,37 @@ func (d *Disk) walkLog(snapshot model.Snapshot, seq uint64) (base model.Snapshot
 }
 
 // findVersion returns the version at seq of the history that the catalog has.
-func (d *Disk) findVersion(id model.RepoID, seq uint64) (model.Snapshot, error) {
+func (d *Disk) findVersion(id model.RepoID, seq uint64) (model.LayerID, error) {
 	if record := d.getRecord(id); record != nil {
-		if base, _ := d.walkLog(record.State.GetSnapshot(), seq); base.Seq == seq {
+		if base, _ := d.walkLog(record.State.GetLayerID(), seq); base.Seq == seq {
 			return base, nil
 		}
 	}
-	stored, err := repodb.Load(nil, d.getDatabaseRoot(id), model.Snapshot{Repo: id, Seq: seq}, seq)
+	stored, err := repodb.Load(nil, d.getDatabaseRoot(id), model.LayerID{Repo: id, Seq: seq}, seq)
 	if err != nil {
-		return model.Snapshot{}, err
+		return model.LayerID{}, err
 	}
 	return stored.GetSnapshot(id), nil
 }
 
 func (d *Disk) loadNewestStoredLayer(id model.RepoID) (*layer.Layer, error) {
-	return repodb.Load(nil, d.getDatabaseRoot(id), model.Snapshot{Repo: id, Seq: math.MaxInt64}, 0)
+	return repodb.Load(nil, d.getDatabaseRoot(id), model.LayerID{Repo: id, Seq: math.MaxInt64}, 0)
 }
 
 // loadLayer applies logged effects to the newest version that the database has in common with snapshot.
-func (d *Disk) loadLayer(snapshot model.Snapshot) (loaded *layer.Layer, err error) {
-	if snapshot.EffectID == 0 && snapshot.Seq > 0 { // The first release stored no id in a lineage.
-		if snapshot, err = d.findVersion(snapshot.Repo, snapshot.Seq); err != nil {
+func (d *Disk) loadLayer(layerID model.LayerID) (loaded *layer.Layer, err error) {
+	if layerID.EffectID == 0 && layerID.Seq > 0 { // The first release stored no id in a lineage.
+		if layerID, err = d.findVersion(layerID.Repo, layerID.Seq); err != nil {
 			return nil, err
 		}
 	}
-	if stored, err := repodb.Load(nil, d.getDatabaseRoot(snapshot.Repo), snapshot, 0); err == nil {
-		if base, locations := d.walkLog(snapshot, stored.Seq); base == stored.GetSnapshot(snapshot.Repo) {
+	if stored, err := repodb.Load(nil, d.getDatabaseRoot(layerID.Repo), layerID, 0); err == nil {
+		if base, locations := d.walkLog(layerID, stored.Seq); base == stored.GetSnapshot(layerID.Repo) {
 			return d.applyEffects(stored, locations)
 		}
 	}
 	// The database is absent, damaged or of another history, so as much as possible comes from the log.
-	base, locations := d.walkLog(snapshot, 0)
+	base, locations := d.walkLog(layerID, 0)
 	if loaded = new(layer.Layer); base.Seq > 0 {
 		if loaded, err = repodb.Load(nil, d.getDatabaseRoot(base.Repo), base, base.Seq); err != nil {
 			return nil, err

@@ -60,15 +60,15 @@ func (d *Disk) listRecords(call *backupapi.ListCall) (msgp.Marshaler, error) {
 	return shardapi.Repositories(d.records[start:min(start+call.Limit, len(d.records))]), nil
 }
 
-// exportLayer exports call.Snapshot, whether or not the catalog still retains it.
+// exportLayer exports call.LayerID, whether or not the catalog still retains it.
 func (d *Disk) exportLayer(call *backupapi.ExportCall) (msgp.Marshaler, error) {
-	exported, err := d.loadLayer(call.Snapshot)
+	exported, err := d.loadLayer(call.LayerID)
 	if err != nil {
 		return nil, err
 	}
-	response := &backupapi.ExportResponse{Snapshot: call.Snapshot, Totals: exported.Totals}
-	response.Repository.Name = getFallbackName(call.Snapshot.Repo)
-	if record := d.getRecord(call.Snapshot.Repo); record != nil {
+	response := &backupapi.ExportResponse{LayerID: call.LayerID, Totals: exported.Totals}
+	response.Repository.Name = getFallbackName(call.LayerID.Repo)
+	if record := d.getRecord(call.LayerID.Repo); record != nil {
 		response.Repository = *record
 	}
 	response.RefParts, response.Packs = backupapi.SplitLayer(exported, call.KnownHashes)

@@ -68,13 +68,13 @@ func (d *Disk) selectRecords() {
 // inferRecord returns a record for the newest version of a repository that the catalog does not know.
 func (d *Disk) inferRecord(id model.RepoID) model.Repository {
 	state := model.RepoState{ID: id, DefaultBranch: "main", Adoptions: model.AdoptsBranch | model.AdoptsFormat}
-	snapshot := d.getHistory(id).unrecorded
-	if stored, err := d.loadNewestStoredLayer(id); err == nil && stored.Seq >= snapshot.Seq {
-		snapshot = stored.GetSnapshot(id)
+	layerID := d.getHistory(id).unrecorded
+	if stored, err := d.loadNewestStoredLayer(id); err == nil && stored.Seq >= layerID.Seq {
+		layerID = stored.GetSnapshot(id)
 	}
 	// A damaged database gets a version that cannot be read, so that the backup names it as omitted.
-	state.Seq, state.EffectID = max(snapshot.Seq, 1), snapshot.EffectID
-	loaded, err := d.loadLayer(state.GetSnapshot())
+	state.Seq, state.EffectID = max(layerID.Seq, 1), layerID.EffectID
+	loaded, err := d.loadLayer(state.GetLayerID())
 	if err != nil {
 		loaded, _ = d.loadNewestStoredLayer(id) // ListVersions tries that version too, and reports the failure.
 	}
@@ -105,7 +105,7 @@ func adoptSettings(state *model.RepoState, loaded *layer.Layer) {
 // A database can be a copy from a replica that was further on, or outlast damage to the log. It can also
 // still have a history that a forced recovery has dropped, while the log has the pushes of the new one.
 func (d *Disk) findVersionAhead(listed *model.Repository) *model.Repository {
-	recorded := listed.State.GetSnapshot()
+	recorded := listed.State.GetLayerID()
 	stored, err := d.loadNewestStoredLayer(recorded.Repo)
 	if err != nil || stored.Seq <= recorded.Seq {
 		return nil
@@ -127,8 +127,8 @@ func (d *Disk) findVersionAhead(listed *model.Repository) *model.Repository {
 func (d *Disk) ListVersions(listed *model.Repository) iter.Seq[*model.Repository] {
 	id := listed.State.ID
 	return func(yield func(*model.Repository) bool) {
-		yieldVersion := func(record model.Repository, snapshot model.Snapshot) bool {
-			record.Name, record.State.Seq, record.State.EffectID = listed.Name, snapshot.Seq, snapshot.EffectID
+		yieldVersion := func(record model.Repository, layerID model.LayerID) bool {
+			record.Name, record.State.Seq, record.State.EffectID = listed.Name, layerID.Seq, layerID.EffectID
 			return yield(&record)
 		}
 		if ahead := d.findVersionAhead(listed); ahead != nil && !yield(ahead) || !yield(listed) {
@@ -136,13 +136,13 @@ func (d *Disk) ListVersions(listed *model.Repository) iter.Seq[*model.Repository
 		}
 		oldest := listed
 		for _, oldest = range slices.Backward(d.getHistory(id).beforeExtents) {
-			if !yieldVersion(*oldest, oldest.State.GetSnapshot()) {
+			if !yieldVersion(*oldest, oldest.State.GetLayerID()) {
 				return
 			}
 		}
 		// No record describes the versions before the checkpoint, at which a fork may have had another lineage.
 		for seq := oldest.State.Seq; seq > 1 && oldest.ParentID.IsZero(); {
-			stored, err := repodb.Load(nil, d.getDatabaseRoot(id), model.Snapshot{Repo: id, Seq: seq - 1}, 0)
+			stored, err := repodb.Load(nil, d.getDatabaseRoot(id), model.LayerID{Repo: id, Seq: seq - 1}, 0)
 			if err != nil || !yieldVersion(*oldest, stored.GetSnapshot(id)) {
 				return
 			}
@@ -153,8 +153,8 @@ func (d *Disk) ListVersions(listed *model.Repository) iter.Seq[*model.Repository
 
 // ListSharedVersions yields the versions that forks may inherit, on this disk or another: the pinned ones, and the
 // current one of each repository that has a pin.
-func (d *Disk) ListSharedVersions() iter.Seq[model.Snapshot] {
-	return func(yield func(model.Snapshot) bool) {
+func (d *Disk) ListSharedVersions() iter.Seq[model.LayerID] {
+	return func(yield func(model.LayerID) bool) {
 		for _, c := range d.catalogs {
 			for record := range c.ListByID(model.RepoID{}) {
 				seqs := c.ListPinnedSeqs(record.State.ID, 1, math.MaxInt)
@@ -162,7 +162,7 @@ func (d *Disk) ListSharedVersions() iter.Seq[model.Snapshot] {
 					seqs = append(seqs, record.State.Seq)
 				}
 				for _, seq := range seqs {
-					if snapshot, err := d.findVersion(record.State.ID, seq); err == nil && !yield(snapshot) {
+					if layerID, err := d.findVersion(record.State.ID, seq); err == nil && !yield(layerID) {
 						return
 					}
 				}

@@ -20,7 +20,7 @@ type history struct {
 	// isDeleted is set if the log has a deletion. The database stays until the next checkpoint.
 	isDeleted bool
 	// unrecorded is the result of the last effect, if the catalog has lost the repository's record.
-	unrecorded model.Snapshot
+	unrecorded model.LayerID
 }
 
 func (d *Disk) updateHistory(id model.RepoID) *history {
@@ -110,7 +110,7 @@ func (d *Disk) applyCommand(c *catalog.Catalog, entry core.StoredEntry, command 
 		deleted = append(deleted, previous)
 	case command.Commit != nil && previous == nil:
 		commit := command.Commit
-		d.updateHistory(commit.Repo).unrecorded = model.Snapshot{Repo: commit.Repo, Seq: commit.ExpectedSeq + 1, EffectID: commit.Effect.Change.EffectID}
+		d.updateHistory(commit.Repo).unrecorded = model.LayerID{Repo: commit.Repo, Seq: commit.ExpectedSeq + 1, EffectID: commit.Effect.Change.EffectID}
 	case command.Commit != nil && isApplied && len(command.Commit.Effect.Change.AddedExtents) > 0:
 		updated := d.updateHistory(previous.State.ID)
 		updated.beforeExtents = append(updated.beforeExtents, previous)

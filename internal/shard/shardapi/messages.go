@@ -25,8 +25,8 @@ type Target struct {
 	TokenLabel string `msg:"l,omitempty"`
 	// TokenExpiresAt, in Unix milliseconds, bounds the duration of a push. It is 0 for the admin token.
 	TokenExpiresAt int64 `msg:"e,omitempty"`
-	// TokenHome is set if a repository token reads Name through a grant. It must be readable too.
-	TokenHome *Target `msg:"h,omitempty"`
+	// TokenRepository is set if a repository token reads Name through a grant. It must be readable too.
+	TokenRepository *Target `msg:"h,omitempty"`
 	// IsAuxiliary leaves the call out of the repository's request rate. It is set for monitoring, and
 	// for all but one of the calls that serve a client's request.
 	IsAuxiliary bool `msg:"x,omitempty"`

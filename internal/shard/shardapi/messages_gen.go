@@ -5240,7 +5240,7 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.TokenHome == nil {
+	if z.TokenRepository == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
@@ -5303,12 +5303,12 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
-			if z.TokenHome == nil {
+			if z.TokenRepository == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				o, err = z.TokenHome.MarshalMsg(o)
+				o, err = z.TokenRepository.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "TokenHome")
+					err = msgp.WrapError(err, "TokenRepository")
 					return
 				}
 			}
@@ -5401,14 +5401,14 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if err != nil {
 					return
 				}
-				z.TokenHome = nil
+				z.TokenRepository = nil
 			} else {
-				if z.TokenHome == nil {
-					z.TokenHome = new(Target)
+				if z.TokenRepository == nil {
+					z.TokenRepository = new(Target)
 				}
-				bts, err = z.TokenHome.UnmarshalMsg(bts)
+				bts, err = z.TokenRepository.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "TokenHome")
+					err = msgp.WrapError(err, "TokenRepository")
 					return
 				}
 			}
@@ -5450,10 +5450,10 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Target) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 8 + z.TokenID.Msgsize() + 2 + z.TokenFamily.Msgsize() + 10 + z.TokenRepo.Msgsize() + 2 + msgp.StringPrefixSize + len(z.TokenLabel) + 2 + msgp.Int64Size + 2
-	if z.TokenHome == nil {
+	if z.TokenRepository == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.TokenHome.Msgsize()
+		s += z.TokenRepository.Msgsize()
 	}
 	s += 2 + msgp.BoolSize + 2
 	if z.Audit == nil {

@@ -96,8 +96,8 @@ func (c *creation) listCurrentLayers(ctx context.Context, currentLayers scratchT
 		}
 		next = record.Name + "\x00"
 		err = currentLayers.putValue(string(record.State.ID[:]), binary.BigEndian.AppendUint64(nil, record.State.Collected.End))
-		for _, snapshot := range record.State.Lineage.ListSnapshots() {
-			err = cmp.Or(err, currentLayers.putValue(makeLayerKey(snapshot), nil))
+		for _, layerID := range record.State.Lineage.ListLayerIDs() {
+			err = cmp.Or(err, currentLayers.putValue(makeLayerKey(layerID), nil))
 		}
 	}
 	return err
@@ -108,12 +108,12 @@ func (c *creation) listCurrentLayers(ctx context.Context, currentLayers scratchT
 func (c *creation) excludeOutdatedBundles(currentLayers scratchTable) error {
 	counter := usageCounter{usedBytes: map[bundleID]int64{}}
 	err := c.baseLayers.visitEntries(func(stored tableEntry) error {
-		snapshot := parseLayerKey(stored.Key)
+		layerID := parseLayerKey(stored.Key)
 		inherited, inheritedErr := currentLayers.getValue(stored.Key)
-		collectedSeq, collectedErr := currentLayers.getValue(string(snapshot.Repo[:]))
+		collectedSeq, collectedErr := currentLayers.getValue(string(layerID.Repo[:]))
 		entry, err := decodeValue[layerEntry](stored.Value, cmp.Or(inheritedErr, collectedErr))
-		if err == nil && (inherited != nil || collectedSeq != nil && binary.BigEndian.Uint64(collectedSeq) <= snapshot.Seq) {
-			counter.addRanges(snapshot.Repo, entry.Ranges)
+		if err == nil && (inherited != nil || collectedSeq != nil && binary.BigEndian.Uint64(collectedSeq) <= layerID.Seq) {
+			counter.addRanges(layerID.Repo, entry.Ranges)
 		}
 		return err
 	})

@@ -10,8 +10,8 @@ import (
 
 func TestTranslateRange_includesTheImportStepsAfterACollectedVersion(t *testing.T) {
 	versions := []model.VersionMapping{
-		{Source: model.Snapshot{Seq: 10}, Restored: model.Snapshot{Seq: 1}},
-		{Source: model.Snapshot{Seq: 30}, Restored: model.Snapshot{Seq: 4}},
+		{Source: model.LayerID{Seq: 10}, Restored: model.LayerID{Seq: 1}},
+		{Source: model.LayerID{Seq: 30}, Restored: model.LayerID{Seq: 4}},
 	}
 	collected := model.CollectedVersions{Start: 1, End: 20}
 	require.Equal(t, model.CollectedVersions{Start: 1, End: 4}, translateRange(collected, versions, 6))

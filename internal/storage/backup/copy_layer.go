@@ -33,8 +33,8 @@ func isNotFound(err error) bool { return client.GetCode(err) == client.CodeNotFo
 // of them or of their packs meanwhile, the next attempt takes the current record.
 func (c *creation) copyRepository(ctx context.Context, listed *model.Repository) (repository *model.Repository, err error) {
 	isUnchanged := true
-	for _, snapshot := range listLayers(listed) {
-		isStored, err := c.reuseLayer(snapshot)
+	for _, layerID := range listLayers(listed) {
+		isStored, err := c.reuseLayer(layerID)
 		if err != nil {
 			return nil, err
 		}
@@ -57,8 +57,8 @@ func (c *creation) copyRepository(ctx context.Context, listed *model.Repository)
 }
 
 // reuseLayer reports whether the backup has the layer, after taking it from the base if that is possible.
-func (c *creation) reuseLayer(snapshot model.Snapshot) (bool, error) {
-	key := makeLayerKey(snapshot)
+func (c *creation) reuseLayer(layerID model.LayerID) (bool, error) {
+	key := makeLayerKey(layerID)
 	if value, err := c.layers.getValue(key); value != nil || err != nil {
 		return true, err
 	}
@@ -71,29 +71,29 @@ func (c *creation) reuseLayer(snapshot model.Snapshot) (bool, error) {
 }
 
 func (c *creation) copyCurrentVersion(ctx context.Context, listed *model.Repository) (*model.Repository, error) {
-	exported, err := c.copyLayer(ctx, &backupapi.ExportCall{Snapshot: listed.State.GetSnapshot(), Name: listed.Name})
+	exported, err := c.copyLayer(ctx, &backupapi.ExportCall{LayerID: listed.State.GetLayerID(), Name: listed.Name})
 	if exported == nil && isNotFound(err) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	for _, snapshot := range exported.Repository.State.Lineage.ListSnapshots() {
-		if err := c.copyInheritedLayer(ctx, snapshot); err != nil {
+	for _, layerID := range exported.Repository.State.Lineage.ListLayerIDs() {
+		if err := c.copyInheritedLayer(ctx, layerID); err != nil {
 			return nil, err
 		}
 	}
 	return new(exported.Repository), nil // A pointer into exported would keep its packs in memory.
 }
 
-func (c *creation) copyInheritedLayer(ctx context.Context, snapshot model.Snapshot) error {
-	if isStored, err := c.reuseLayer(snapshot); isStored || err != nil {
+func (c *creation) copyInheritedLayer(ctx context.Context, layerID model.LayerID) error {
+	if isStored, err := c.reuseLayer(layerID); isStored || err != nil {
 		return err
 	}
-	defer c.layerLocks.lock(snapshot)()
-	if isStored, err := c.reuseLayer(snapshot); isStored || err != nil {
+	defer c.layerLocks.lock(layerID)()
+	if isStored, err := c.reuseLayer(layerID); isStored || err != nil {
 		return err
 	}
-	_, err := c.copyLayer(ctx, &backupapi.ExportCall{Snapshot: snapshot})
+	_, err := c.copyLayer(ctx, &backupapi.ExportCall{LayerID: layerID})
 	return err
 }
 
@@ -102,17 +102,17 @@ func (c *creation) copyInheritedLayer(ctx context.Context, snapshot model.Snapsh
 func (c *creation) copyLayer(ctx context.Context, call *backupapi.ExportCall) (*backupapi.ExportResponse, error) {
 	copier := &layerCopier{creation: c, refParts: map[backupapi.Hash]block{}, groups: map[backupapi.Hash]block{}, packs: map[backupapi.Hash]*storedPart{}}
 	exported, err := copier.exportLayer(ctx, call)
-	if err != nil || exported.Snapshot.Seq == 0 {
+	if err != nil || exported.LayerID.Seq == 0 {
 		return exported, err
 	}
-	id := exported.Snapshot.Repo
+	id := exported.LayerID.Repo
 	defer c.repositoryLocks.lock(id)()
 	if unfinished, found := c.unfinishedPacks.LoadAndDelete(id); found {
 		for hash, stored := range unfinished.(map[backupapi.Hash]*storedPart) {
 			copier.addPack(hash, stored)
 		}
 	}
-	err = copier.loadNeighbors(ctx, c.layers, exported.Snapshot)
+	err = copier.loadNeighbors(ctx, c.layers, exported.LayerID)
 	if err == nil {
 		err = copier.storeLayer(ctx, exported)
 	}
@@ -139,8 +139,8 @@ func (c *creation) callUnlessFailing(ctx context.Context, subject any, operation
 
 // loadNeighbors learns the parts of the stored versions next to snapshot. A part exists in consecutive
 // versions, so no other version has one in common with snapshot that these lack.
-func (c *layerCopier) loadNeighbors(ctx context.Context, layers scratchTable, snapshot model.Snapshot) error {
-	values, err := layers.selectPrefix(string(snapshot.Repo[:])).listNeighbors(makeLayerKey(snapshot)[len(snapshot.Repo):])
+func (c *layerCopier) loadNeighbors(ctx context.Context, layers scratchTable, layerID model.LayerID) error {
+	values, err := layers.selectPrefix(string(layerID.Repo[:])).listNeighbors(makeLayerKey(layerID)[len(layerID.Repo):])
 	for _, value := range values {
 		record, err := c.records.readRecord(ctx, value)
 		if errors.Is(err, errDamaged) {
@@ -177,7 +177,7 @@ func (c *layerCopier) isPackComplete(stored *storedPart) bool {
 }
 
 func (c *layerCopier) exportLayer(ctx context.Context, call *backupapi.ExportCall) (*backupapi.ExportResponse, error) {
-	if err := cmp.Or(c.loadNeighbors(ctx, c.layers, call.Snapshot), c.loadNeighbors(ctx, c.baseLayers, call.Snapshot)); err != nil {
+	if err := cmp.Or(c.loadNeighbors(ctx, c.layers, call.LayerID), c.loadNeighbors(ctx, c.baseLayers, call.LayerID)); err != nil {
 		return nil, err
 	}
 	for hash := range c.refParts {
@@ -188,7 +188,7 @@ func (c *layerCopier) exportLayer(ctx context.Context, call *backupapi.ExportCal
 			call.KnownHashes = append(call.KnownHashes, hash)
 		}
 	}
-	return decodeValue[backupapi.ExportResponse](c.callUnlessFailing(ctx, call.Snapshot.Repo, backupapi.ExportOperation, call))
+	return decodeValue[backupapi.ExportResponse](c.callUnlessFailing(ctx, call.LayerID.Repo, backupapi.ExportOperation, call))
 }
 
 // storeParts stores the new parts, and returns their blocks.
@@ -234,7 +234,7 @@ func (c *layerCopier) storeLayer(ctx context.Context, exported *backupapi.Export
 		return err
 	}
 	entry.Ranges = listRanges(append(record.listBlocks(), entry.Record))
-	return c.layers.putValue(makeLayerKey(exported.Snapshot), encodeValue(entry))
+	return c.layers.putValue(makeLayerKey(exported.LayerID), encodeValue(entry))
 }
 
 // storeExtents adds parts to c.packs, with all blocks but Part. It starts with the newest packs, which a compaction replaces first.

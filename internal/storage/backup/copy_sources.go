@@ -55,7 +55,7 @@ func (c *creation) describeAncestor(ctx context.Context, id, fork model.RepoID) 
 	if ancestor, err := decodeValue[backupapi.Ancestor](c.ancestors.getValue(key)); ancestor != nil || err != nil {
 		return ancestor, err
 	}
-	response, err := callWithRetries(ctx, c.cluster, backupapi.DescribeAncestorOperation, &backupapi.ExportCall{Snapshot: model.Snapshot{Repo: id}, Fork: fork})
+	response, err := callWithRetries(ctx, c.cluster, backupapi.DescribeAncestorOperation, &backupapi.ExportCall{LayerID: model.LayerID{Repo: id}, Fork: fork})
 	if isUnsupported(err) {
 		response, err = encodeValue(new(backupapi.Ancestor)), nil
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // damagePack inverts one bit of the newest pack of a layer in the backup id.
-func damagePack(t *testing.T, store *memoryStore, id string, version model.Snapshot) {
+func damagePack(t *testing.T, store *memoryStore, id string, version model.LayerID) {
 	m, err := readManifest(t.Context(), store, path.Join(manifestDirectory, id))
 	require.NoError(t, err)
 	var record *layerRecord
@@ -42,7 +42,7 @@ func listFailedNames(list FailureList) (names []string) {
 func TestRestore_failsExactlyTheRepositoriesThatVerifyNames(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	source, root, parent := newModelCluster(), model.NewRepoID(1), model.NewRepoID(1)
-	versions := []model.Snapshot{newFileLayer(9).GetSnapshot(root), newFileLayer(3).GetSnapshot(parent)}
+	versions := []model.LayerID{newFileLayer(9).GetSnapshot(root), newFileLayer(3).GetSnapshot(parent)}
 	source.addRepository("team/root", root, newFileLayer(9))
 	source.addRepository("team/parent", parent, newFileLayer(3), versions[0])
 	for seq := uint64(1); seq <= 2; seq++ {
@@ -70,7 +70,7 @@ func TestRestore_failsExactlyTheRepositoriesThatVerifyNames(t *testing.T) {
 
 func TestCreate_reusesNoDamagedBlock(t *testing.T) {
 	source, store := newFilledCluster(2), newMemoryStore()
-	damagePack(t, store, createBackup(t, source, store, false).ID, source.records["team-0/0"].State.GetSnapshot())
+	damagePack(t, store, createBackup(t, source, store, false).ID, source.records["team-0/0"].State.GetLayerID())
 	verification, err := Verify(t.Context(), store, createBackup(t, source, store, false).ID)
 	require.NoError(t, err)
 	require.Empty(t, verification.Failures)
@@ -81,7 +81,7 @@ func TestDelete_countsOnlyBackupsThatMatchTheirChecksums(t *testing.T) {
 	oldest := createBackup(t, source, store, true)
 	createBackup(t, source, store, true)
 	newest := createBackup(t, source, store, true)
-	damagePack(t, store, newest.ID, source.records["team-0/0"].State.GetSnapshot())
+	damagePack(t, store, newest.ID, source.records["team-0/0"].State.GetLayerID())
 	deletion, err := Delete(t.Context(), store, DeleteOptions{KeptCount: 1})
 	require.NoError(t, err)
 	require.Equal(t, []string{oldest.ID}, deletion.Deleted)

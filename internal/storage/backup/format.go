@@ -124,22 +124,22 @@ type manifest struct {
 }
 
 // makeLayerKey sorts the versions of a repository by their sequence numbers.
-func makeLayerKey(snapshot model.Snapshot) string {
-	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(snapshot.Repo[:], snapshot.Seq), snapshot.EffectID))
+func makeLayerKey(layerID model.LayerID) string {
+	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(layerID.Repo[:], layerID.Seq), layerID.EffectID))
 }
 
-func parseLayerKey(key string) model.Snapshot {
+func parseLayerKey(key string) model.LayerID {
 	data := []byte(key)
-	return model.Snapshot{Repo: model.RepoID(data), Seq: binary.BigEndian.Uint64(data[16:]), EffectID: binary.BigEndian.Uint64(data[24:])}
+	return model.LayerID{Repo: model.RepoID(data), Seq: binary.BigEndian.Uint64(data[16:]), EffectID: binary.BigEndian.Uint64(data[24:])}
 }
 
 // listLayers returns every layer that repository reads.
-func listLayers(repository *model.Repository) []model.Snapshot {
-	snapshots := repository.State.Lineage.ListSnapshots()
+func listLayers(repository *model.Repository) []model.LayerID {
+	layerIDs := repository.State.Lineage.ListLayerIDs()
 	if repository.State.Seq > 0 {
-		return append(snapshots, repository.State.GetSnapshot())
+		return append(layerIDs, repository.State.GetLayerID())
 	}
-	return snapshots
+	return layerIDs
 }
 
 func encodeValue(value msgp.Marshaler) []byte {

@@ -29,7 +29,7 @@ type layerImporter struct {
 	*restoration
 	id model.ImportID
 	// current is the result of the last step. refParts and packs describe the last version.
-	current  model.Snapshot
+	current  model.LayerID
 	refParts []block
 	packs    map[int64]importedPack
 	// step has not been sent. file is its pack that has files, or nil.
@@ -46,7 +46,7 @@ type importedPack struct {
 
 // importVersion makes the imported layer equal to source, which may be older than the last version:
 // a fork can be backed up later than its parent.
-func (i *layerImporter) importVersion(ctx context.Context, source model.Snapshot, isShared bool) error {
+func (i *layerImporter) importVersion(ctx context.Context, source model.LayerID, isShared bool) error {
 	entry, err := i.plan.layers.getValue(makeLayerKey(source))
 	if err != nil {
 		return err

@@ -28,14 +28,14 @@ import (
 type modelCluster struct {
 	mutex   sync.Mutex
 	records map[string]*model.Repository
-	layers  map[model.Snapshot]*layer.Layer
+	layers  map[model.LayerID]*layer.Layer
 	imports map[model.RepoID]*layer.Layer
 	// beforeCall, unless it is nil, can change the cluster or fail the call.
 	beforeCall func(operation string) error
 }
 
 func newModelCluster() *modelCluster {
-	return &modelCluster{records: map[string]*model.Repository{}, layers: map[model.Snapshot]*layer.Layer{}, imports: map[model.RepoID]*layer.Layer{}}
+	return &modelCluster{records: map[string]*model.Repository{}, layers: map[model.LayerID]*layer.Layer{}, imports: map[model.RepoID]*layer.Layer{}}
 }
 
 func (c *modelCluster) CallBackupOperation(ctx context.Context, operation string, message []byte, openFiles func() io.Reader) ([]byte, error) {
@@ -80,14 +80,14 @@ func (c *modelCluster) CallBackupOperation(ctx context.Context, operation string
 }
 
 func (c *modelCluster) exportLayer(call *backupapi.ExportCall) ([]byte, error) {
-	response := &backupapi.ExportResponse{Snapshot: call.Snapshot, Repository: model.Repository{Name: "deleted/ancestor"}}
+	response := &backupapi.ExportResponse{LayerID: call.LayerID, Repository: model.Repository{Name: "deleted/ancestor"}}
 	if live := c.records[call.Name]; live != nil {
-		response.Repository, response.Snapshot = *live, live.State.GetSnapshot()
+		response.Repository, response.LayerID = *live, live.State.GetLayerID()
 	}
-	if exported := c.layers[response.Snapshot]; exported != nil {
+	if exported := c.layers[response.LayerID]; exported != nil {
 		response.Totals = exported.Totals
 		response.RefParts, response.Packs = backupapi.SplitLayer(exported, call.KnownHashes)
-	} else if response.Snapshot.Seq > 0 {
+	} else if response.LayerID.Seq > 0 {
 		return nil, &client.Error{Code: client.CodeNotFound}
 	}
 	return encodeValue(response), nil
@@ -125,7 +125,7 @@ var modelIndex = append([]byte("GFIX\x01\x00"), make([]byte, 64)...)
 
 // newModelPack returns an inline pack for form 0, a row extent for 1, and a file for 2.
 func newModelPack(ordinal int64, seq uint64, form int) *layer.Pack {
-	id := model.Stage{Shard: 1, Index: seq}.NewExtentID(uint64(ordinal))
+	id := model.UploadID{Shard: 1, Index: seq}.NewExtentID(uint64(ordinal))
 	if form == 0 {
 		return &layer.Pack{Ordinal: ordinal, Index: modelIndex, Data: id[:]}
 	}
@@ -177,7 +177,7 @@ func describeLayer(described *layer.Layer) (lines []string) {
 	return append(lines, fmt.Sprint(described.Totals))
 }
 
-func (c *modelCluster) addRepository(name string, id model.RepoID, own *layer.Layer, ancestors ...model.Snapshot) {
+func (c *modelCluster) addRepository(name string, id model.RepoID, own *layer.Layer, ancestors ...model.LayerID) {
 	c.records[name] = &model.Repository{Name: name, State: model.RepoState{ID: id, Seq: own.Seq, EffectID: own.EffectID, Lineage: model.Lineage{Ancestors: ancestors}}}
 	c.layers[own.GetSnapshot(id)] = own
 }

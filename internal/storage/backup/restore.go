@@ -58,7 +58,7 @@ type restoration struct {
 	options RestoreOptions
 	plan    restorePlan
 	records *recordCache
-	// outcomes has an importOutcome for each finished repository id, and versions the model.Snapshot that replaces each shared layer.
+	// outcomes has an importOutcome for each finished repository id, and versions the model.LayerID that replaces each shared layer.
 	outcomes, versions scratchTable
 	// damagedVersions has the inheritedFailure of each shared layer that does not match its checksums.
 	damagedVersions scratchTable
@@ -167,9 +167,9 @@ func (r *restoration) updateReport(update func(*RestoreReport)) {
 
 func (r *restoration) recordTakenName(ctx context.Context, source, holder *model.Repository) error {
 	failure := "a repository with this name already exists: delete it, or restore under another name with --as"
-	if snapshot := source.State.GetSnapshot(); holder.State.GetSnapshot() == snapshot || holder.Origin != nil && holder.Origin.Source == snapshot {
+	if layerID := source.State.GetLayerID(); holder.State.GetLayerID() == layerID || holder.Origin != nil && holder.Origin.Source == layerID {
 		failure = r.checkOwnPacks(ctx, holder)
-		for _, ancestor := range holder.State.Lineage.ListSnapshots() {
+		for _, ancestor := range holder.State.Lineage.ListLayerIDs() {
 			if message, err := r.getExportError(ctx, ancestor); err != nil {
 				return err
 			} else if message != "" && r.mayInherit(ctx, holder, ancestor) {
@@ -201,21 +201,21 @@ func (r *restoration) checkOwnPacks(ctx context.Context, holder *model.Repositor
 }
 
 func (r *restoration) exportCurrentVersion(ctx context.Context, holder *model.Repository) (*backupapi.ExportResponse, error) {
-	call := &backupapi.ExportCall{Name: holder.Name, Snapshot: holder.State.GetSnapshot()}
+	call := &backupapi.ExportCall{Name: holder.Name, LayerID: holder.State.GetLayerID()}
 	return decodeValue[backupapi.ExportResponse](callWithRetries(ctx, r.cluster, backupapi.ExportOperation, call))
 }
 
 // mayInherit reads the record of fork again, because a fork releases an ancestor after copying it.
-func (r *restoration) mayInherit(ctx context.Context, fork *model.Repository, ancestor model.Snapshot) bool {
+func (r *restoration) mayInherit(ctx context.Context, fork *model.Repository, ancestor model.LayerID) bool {
 	current, err := r.exportCurrentVersion(ctx, fork)
-	return err != nil || slices.Contains(current.Repository.State.Lineage.ListSnapshots(), ancestor)
+	return err != nil || slices.Contains(current.Repository.State.Lineage.ListLayerIDs(), ancestor)
 }
 
 // getExportError returns why the cluster cannot read version, or "". It asks once for each version.
-func (r *restoration) getExportError(ctx context.Context, version model.Snapshot) (string, error) {
+func (r *restoration) getExportError(ctx context.Context, version model.LayerID) (string, error) {
 	message, err := r.exportErrors.getValue(makeLayerKey(version))
 	if message == nil && err == nil {
-		call := &backupapi.ExportCall{Snapshot: version}
+		call := &backupapi.ExportCall{LayerID: version}
 		if exported, err := decodeValue[backupapi.ExportResponse](callWithRetries(ctx, r.cluster, backupapi.ExportOperation, call)); err != nil {
 			message = []byte(err.Error())
 		} else if exported.HasLostPack {
@@ -321,24 +321,24 @@ func (r *restoration) importRepository(ctx context.Context, call *backupapi.Begi
 
 // translateRecord imports the parent and the ancestors of record, and returns it with their new ids.
 func (r *restoration) translateRecord(ctx context.Context, record model.Repository, name string) (*model.Repository, error) {
-	record.Name, record.CopySources, record.Origin = name, nil, &model.VersionMapping{Source: record.State.GetSnapshot()}
-	for _, snapshots := range []*[]model.Snapshot{&record.State.Lineage.Ancestors, &record.State.Lineage.Flattened} {
-		*snapshots = slices.Clone(*snapshots)
-		for index, snapshot := range *snapshots {
-			ancestor, err := r.importDependency(ctx, snapshot.Repo, "")
+	record.Name, record.CopySources, record.Origin = name, nil, &model.VersionMapping{Source: record.State.GetLayerID()}
+	for _, layerIDs := range []*[]model.LayerID{&record.State.Lineage.Ancestors, &record.State.Lineage.Flattened} {
+		*layerIDs = slices.Clone(*layerIDs)
+		for index, layerID := range *layerIDs {
+			ancestor, err := r.importDependency(ctx, layerID.Repo, "")
 			if err != nil {
 				return nil, err
 			} else if ancestor.Failure != "" {
 				return nil, inheritedFailure(ancestor.Failure)
 			}
-			if failure, err := r.damagedVersions.getValue(makeLayerKey(snapshot)); failure != nil || err != nil {
+			if failure, err := r.damagedVersions.getValue(makeLayerKey(layerID)); failure != nil || err != nil {
 				return nil, cmp.Or[error](err, inheritedFailure(failure))
 			}
-			key, err := r.versions.getValue(makeLayerKey(snapshot))
+			key, err := r.versions.getValue(makeLayerKey(layerID))
 			if err != nil {
 				return nil, err
 			}
-			(*snapshots)[index] = parseLayerKey(string(key))
+			(*layerIDs)[index] = parseLayerKey(string(key))
 		}
 	}
 	if record.ParentID.IsZero() {
@@ -355,11 +355,11 @@ func (r *restoration) translateRecord(ctx context.Context, record model.Reposito
 
 // importLayers sends the shared versions and then, unless published is nil, the current one, and finishes the import.
 // published is the result of translateRecord for record.
-func (r *restoration) importLayers(ctx context.Context, begun *backupapi.BeginResponse, shared []model.Snapshot, record, published *model.Repository, copySources []model.CopySource) (versions []model.VersionMapping, err error) {
+func (r *restoration) importLayers(ctx context.Context, begun *backupapi.BeginResponse, shared []model.LayerID, record, published *model.Repository, copySources []model.CopySource) (versions []model.VersionMapping, err error) {
 	id, start := *begun.Import, time.Now()
 	// The clock of this machine may be wrong, and the cluster's decides when the repository expires.
 	getClusterTime := func() int64 { return cmp.Or(begun.Time, start.UnixMilli()) + time.Since(start).Milliseconds() }
-	importer := &layerImporter{restoration: r, id: id, current: model.Snapshot{Repo: id.Repo}}
+	importer := &layerImporter{restoration: r, id: id, current: model.LayerID{Repo: id.Repo}}
 	for _, source := range shared {
 		if err := importer.importVersion(ctx, source, true); err != nil {
 			return nil, err

@@ -106,9 +106,9 @@ func (r *restoration) buildPlan(ctx context.Context, m *manifest) error {
 func (p *restorePlan) addRepository(source *model.Repository, name string, isFree bool) error {
 	id := string(source.State.ID[:])
 	err := p.names.putValue(id, []byte(name))
-	for _, snapshot := range source.State.Lineage.ListSnapshots() {
-		key := makeLayerKey(snapshot)
-		err = cmp.Or(err, p.layers.putValue(key, nil), p.ancestors.putValue(string(snapshot.Repo[:]), []byte(key)))
+	for _, layerID := range source.State.Lineage.ListLayerIDs() {
+		key := makeLayerKey(layerID)
+		err = cmp.Or(err, p.layers.putValue(key, nil), p.ancestors.putValue(string(layerID.Repo[:]), []byte(key)))
 		if isFree {
 			err = cmp.Or(err, p.sharedLayers.putValue(key, nil))
 		}
@@ -125,7 +125,7 @@ func (p *restorePlan) addRepository(source *model.Repository, name string, isFre
 		}
 	}
 	if isFree {
-		err = cmp.Or(err, p.records.putValue(id, encodeValue(source)), p.layers.putValue(makeLayerKey(source.State.GetSnapshot()), nil))
+		err = cmp.Or(err, p.records.putValue(id, encodeValue(source)), p.layers.putValue(makeLayerKey(source.State.GetLayerID()), nil))
 	}
 	return err
 }
@@ -137,7 +137,7 @@ func lacksParentLayer(fork *model.Repository) bool {
 }
 
 func hasLayerOf(fork *model.Repository, ancestor model.RepoID) bool {
-	return slices.ContainsFunc(fork.State.Lineage.ListSnapshots(), func(layer model.Snapshot) bool { return layer.Repo == ancestor })
+	return slices.ContainsFunc(fork.State.Lineage.ListLayerIDs(), func(layer model.LayerID) bool { return layer.Repo == ancestor })
 }
 
 // mayRetainCollectedObjects returns backupapi.FinishCall.PinsVersionZero for the backed-up record fork.
@@ -192,7 +192,7 @@ func (p *restorePlan) findName(id model.RepoID) (string, error) {
 }
 
 // listSharedVersions returns the layers of a repository that restored forks inherit, oldest first.
-func (p *restorePlan) listSharedVersions(id model.RepoID) (versions []model.Snapshot, err error) {
+func (p *restorePlan) listSharedVersions(id model.RepoID) (versions []model.LayerID, err error) {
 	err = p.sharedLayers.selectPrefix(string(id[:])).visitEntries(func(entry tableEntry) error {
 		versions = append(versions, parseLayerKey(string(id[:])+entry.Key))
 		return nil

@@ -20,7 +20,7 @@ func TestRestore_publishesNoForkOfAFailedAncestor(t *testing.T) {
 	source.addRepository("team/parent", parent, version)
 	source.addRepository("team/fork", model.NewRepoID(1), new(layer.Layer), version.GetSnapshot(parent))
 	source.addRepository("team/flattened", model.NewRepoID(1), new(layer.Layer))
-	source.records["team/flattened"].State.Lineage.Flattened = []model.Snapshot{version.GetSnapshot(parent)}
+	source.records["team/flattened"].State.Lineage.Flattened = []model.LayerID{version.GetSnapshot(parent)}
 	source.addRepository("team/unrelated", model.NewRepoID(1), new(layer.Layer))
 	createBackup(t, source, store, true)
 

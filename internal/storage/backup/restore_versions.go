@@ -70,7 +70,7 @@ func (r *restoration) importUnwrittenRepository(ctx context.Context, call backup
 }
 
 // selectIntactVersions returns the intact ones of call.SharedVersions, and adds the others to r.damagedVersions.
-func (r *restoration) selectIntactVersions(ctx context.Context, call *backupapi.BeginCall) (intact []model.Snapshot, err error) {
+func (r *restoration) selectIntactVersions(ctx context.Context, call *backupapi.BeginCall) (intact []model.LayerID, err error) {
 	verifier := newVerifier(r.store)
 	for _, version := range call.SharedVersions {
 		key := makeLayerKey(version)

@@ -74,7 +74,7 @@ func interruptFullBackup(t *testing.T, source *modelCluster, store *memoryStore)
 	const lastName = "zone/last"
 	own := layer.New(&layer.Contents{Summary: layer.Summary{Seq: 99, EffectID: 99}, Packs: []*layer.Pack{newModelPack(0, 100, 2), newModelPack(1, 99, 2)}})
 	// The export of the absent ancestor fails, and so does the listing that follows it.
-	source.addRepository(lastName, model.NewRepoID(1), own, model.Snapshot{Repo: model.NewRepoID(1), Seq: 1})
+	source.addRepository(lastName, model.NewRepoID(1), own, model.LayerID{Repo: model.NewRepoID(1), Seq: 1})
 	exportCount := 0
 	source.beforeCall = func(operation string) error {
 		if operation == backupapi.ExportOperation {

@@ -25,7 +25,7 @@ type Disk interface {
 	GetNodeName() string
 	ListFindings() (damage, warnings []string)
 	ListVersions(listed *model.Repository) iter.Seq[*model.Repository]
-	ListSharedVersions() iter.Seq[model.Snapshot]
+	ListSharedVersions() iter.Seq[model.LayerID]
 }
 
 // SalvageReport is the result of Salvage.
@@ -91,9 +91,9 @@ func (s *salvager) prepareCreation(ctx context.Context, c *creation, ids, _ []st
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentExports)
-	for snapshot := range s.disk.ListSharedVersions() {
+	for layerID := range s.disk.ListSharedVersions() {
 		group.Go(func() error {
-			if err := c.copyInheritedLayer(ctx, snapshot); !isClusterError(err) {
+			if err := c.copyInheritedLayer(ctx, layerID); !isClusterError(err) {
 				return err
 			}
 			return ctx.Err() // The repositories that need the layer report the failure.
@@ -147,19 +147,19 @@ func (s *salvager) copyNewestVersion(ctx context.Context, listed *model.Reposito
 // copyLayers returns record with the lineage that the backup has. It checks a lineage that is inferred, or that it changes.
 func (s *salvager) copyLayers(ctx context.Context, record model.Repository, isInferred bool) (*model.Repository, error) {
 	if record.State.Seq > 0 {
-		if err := s.copyInheritedLayer(ctx, record.State.GetSnapshot()); err != nil {
+		if err := s.copyInheritedLayer(ctx, record.State.GetLayerID()); err != nil {
 			return nil, err
 		}
 	}
-	var replaced []model.Snapshot
-	for _, snapshots := range []*[]model.Snapshot{&record.State.Lineage.Ancestors, &record.State.Lineage.Flattened} {
-		*snapshots = slices.Clone(*snapshots)
-		for index, inherited := range *snapshots {
+	var replaced []model.LayerID
+	for _, layerIDs := range []*[]model.LayerID{&record.State.Lineage.Ancestors, &record.State.Lineage.Flattened} {
+		*layerIDs = slices.Clone(*layerIDs)
+		for index, inherited := range *layerIDs {
 			copied, err := s.copyAncestor(ctx, inherited)
 			if err != nil {
 				return nil, err
 			}
-			if (*snapshots)[index] = copied; copied != inherited {
+			if (*layerIDs)[index] = copied; copied != inherited {
 				replaced = append(replaced, inherited)
 			}
 		}
@@ -178,7 +178,7 @@ func (s *salvager) copyLayers(ctx context.Context, record model.Repository, isIn
 
 // copyAncestor returns inherited or, if that is nowhere, the next version of its repository that the store has.
 // A cluster discards the version once it has lost the fork, but a later one usually has the history that the fork builds on.
-func (s *salvager) copyAncestor(ctx context.Context, inherited model.Snapshot) (model.Snapshot, error) {
+func (s *salvager) copyAncestor(ctx context.Context, inherited model.LayerID) (model.LayerID, error) {
 	copyErr := s.copyInheritedLayer(ctx, inherited)
 	if !isClusterError(copyErr) {
 		return inherited, copyErr

@@ -17,13 +17,13 @@ func (s *salvager) checkLinks(ctx context.Context, state *model.RepoState) error
 	if root := state.Lineage.Root; root != nil && len(state.Lineage.Flattened) == 0 {
 		missing = append(missing, model.Ref{ID: *root})
 	}
-	snapshots := state.Lineage.Ancestors
+	layerIDs := state.Lineage.Ancestors
 	if state.Seq > 0 {
-		snapshots = append(slices.Clip(snapshots), state.GetSnapshot())
+		layerIDs = append(slices.Clip(layerIDs), state.GetLayerID())
 	}
-	for _, snapshot := range slices.Backward(snapshots) {
+	for _, layerID := range slices.Backward(layerIDs) {
 		if err == nil {
-			err = s.refs.visitIndexes(ctx, snapshot, func(index *pack.Index) bool {
+			err = s.refs.visitIndexes(ctx, layerID, func(index *pack.Index) bool {
 				for number := range index.CountExternals() {
 					missing = append(missing, model.Ref{ID: index.GetID(index.Len() + number)})
 				}
@@ -31,7 +31,7 @@ func (s *salvager) checkLinks(ctx context.Context, state *model.RepoState) error
 			})
 		}
 		if err == nil {
-			missing, err = s.refs.deleteResolvedRefs(ctx, missing, snapshot)
+			missing, err = s.refs.deleteResolvedRefs(ctx, missing, layerID)
 		}
 	}
 	if err != nil || len(missing) == 0 {

@@ -152,7 +152,7 @@ func TestCreate_continuesFromItsCheckpointAndExportsNoUnchangedRepository(t *tes
 func TestCreate_takesTheCurrentRecordIfAPackOrAnAncestorIsGone(t *testing.T) {
 	for _, isPackGone := range []bool{true, false} {
 		cluster, store, id := newModelCluster(), newMemoryStore(), model.NewRepoID(1)
-		cluster.addRepository("team/fork", id, newFileLayer(1), model.Snapshot{Repo: model.NewRepoID(1), Seq: 1})
+		cluster.addRepository("team/fork", id, newFileLayer(1), model.LayerID{Repo: model.NewRepoID(1), Seq: 1})
 		cluster.beforeCall = func(operation string) error {
 			if operation == backupapi.ReadOperation && cluster.records["team/fork"].State.Seq == 1 {
 				cluster.addRepository("team/fork", id, newFileLayer(2))

@@ -94,8 +94,8 @@ func (v *verifier) verifyBackup(ctx context.Context, id string, checksRefs bool)
 		result.addFailure(omitted.Name, omittedPrefix+omitted.Error)
 	}
 	return result, v.verifyRepositories(ctx, m.Repositories, result, func(ctx context.Context, repository *model.Repository) (string, error) {
-		for _, snapshot := range listLayers(repository) {
-			message, err := messages.getValue(makeLayerKey(snapshot))
+		for _, layerID := range listLayers(repository) {
+			message, err := messages.getValue(makeLayerKey(layerID))
 			if message == nil || len(message) > 0 {
 				return cmp.Or(string(message), "the backup lacks one of its layers"), err
 			}

@@ -41,7 +41,7 @@ func (v *refVerifier) listBrokenRefs(ctx context.Context, state *model.RepoState
 	if state.Seq == 0 {
 		return nil, nil
 	}
-	record, err := v.readRecord(ctx, state.GetSnapshot())
+	record, err := v.readRecord(ctx, state.GetLayerID())
 	if err != nil {
 		return nil, err
 	}
@@ -55,16 +55,16 @@ func (v *refVerifier) listBrokenRefs(ctx context.Context, state *model.RepoState
 		}
 		return err
 	})
-	for _, snapshot := range slices.Backward(append(slices.Clip(state.Lineage.Ancestors), state.GetSnapshot())) {
+	for _, layerID := range slices.Backward(append(slices.Clip(state.Lineage.Ancestors), state.GetLayerID())) {
 		if len(refs) > 0 && err == nil {
-			refs, err = v.deleteResolvedRefs(ctx, refs, snapshot)
+			refs, err = v.deleteResolvedRefs(ctx, refs, layerID)
 		}
 	}
 	return refs, err
 }
 
-func (v *refVerifier) readRecord(ctx context.Context, snapshot model.Snapshot) (*layerRecord, error) {
-	entry, err := v.layers.getValue(makeLayerKey(snapshot))
+func (v *refVerifier) readRecord(ctx context.Context, layerID model.LayerID) (*layerRecord, error) {
+	entry, err := v.layers.getValue(makeLayerKey(layerID))
 	if err != nil {
 		return nil, err
 	}
@@ -72,8 +72,8 @@ func (v *refVerifier) readRecord(ctx context.Context, snapshot model.Snapshot) (
 }
 
 // deleteResolvedRefs returns refs without those whose objects are in the packs of snapshot.
-func (v *refVerifier) deleteResolvedRefs(ctx context.Context, refs []model.Ref, snapshot model.Snapshot) ([]model.Ref, error) {
-	err := v.visitIndexes(ctx, snapshot, func(index *pack.Index) bool {
+func (v *refVerifier) deleteResolvedRefs(ctx context.Context, refs []model.Ref, layerID model.LayerID) ([]model.Ref, error) {
+	err := v.visitIndexes(ctx, layerID, func(index *pack.Index) bool {
 		refs = slices.DeleteFunc(refs, func(ref model.Ref) bool {
 			_, found := index.Find(ref.ID)
 			return found
@@ -84,12 +84,12 @@ func (v *refVerifier) deleteResolvedRefs(ctx context.Context, refs []model.Ref, 
 }
 
 // visitIndexes calls visit with the index of each pack of snapshot, until that returns false.
-func (v *refVerifier) visitIndexes(ctx context.Context, snapshot model.Snapshot, visit func(*pack.Index) bool) error {
-	record, err := v.readRecord(ctx, snapshot)
+func (v *refVerifier) visitIndexes(ctx context.Context, layerID model.LayerID, visit func(*pack.Index) bool) error {
+	record, err := v.readRecord(ctx, layerID)
 	if err != nil {
 		return err
 	}
-	inlineIndexes, err := v.inlineIndexes.readIndexes(ctx, v.records.source, snapshot.Repo, record.Packs)
+	inlineIndexes, err := v.inlineIndexes.readIndexes(ctx, v.records.source, layerID.Repo, record.Packs)
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (v *refVerifier) visitIndexes(ctx context.Context, snapshot model.Snapshot,
 		if len(stored.Index) == 0 {
 			continue
 		}
-		index, err := v.mapIndex(ctx, snapshot.Repo, stored)
+		index, err := v.mapIndex(ctx, layerID.Repo, stored)
 		if err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ import (
 )
 
 var (
-	testStage   = model.Stage{Shard: 1, Index: 8}
+	testStage   = model.UploadID{Shard: 1, Index: 8}
 	testContent = filetest.GenerateContent(8*chunkfile.ChunkBytes + 77)
 )
 

@@ -15,7 +15,7 @@ func TestCache_evictsFilesBelowTheDescriptorLimit(t *testing.T) {
 	filetest.SetDescriptorLimit(t, descriptorLimit)
 	node := startNodes(t, 2)[1]
 	for index := range uint64(descriptorLimit) {
-		file, err := node.Acquire(model.Extent{ID: model.Stage{Shard: 1, Index: 1 + index}.NewExtentID(0), Size: 1})
+		file, err := node.Acquire(model.Extent{ID: model.UploadID{Shard: 1, Index: 1 + index}.NewExtentID(0), Size: 1})
 		require.NoError(t, err)
 		file.Release()
 		node.evictFiles(time.Now())

@@ -35,7 +35,7 @@ func newLocalID(shared bool) model.ExtentID {
 	return id
 }
 
-func isNodeLocal(id model.ExtentID) bool { return id.Stage().Shard == model.SystemShard }
+func isNodeLocal(id model.ExtentID) bool { return id.UploadID().Shard == model.SystemShard }
 
 // IsOneOff reports whether an extent was created for a single response.
 func IsOneOff(id model.ExtentID) bool { return isNodeLocal(id) && id[len(id)-1]&oneOffBit != 0 }

@@ -60,7 +60,7 @@ func (c *Cache) listHolders(extent model.Extent) []model.NodeID {
 	if isNodeLocal(extent.ID) {
 		return []model.NodeID{extent.Node}
 	}
-	return c.config.Nodes.GetReplicas(extent.ID.Stage().Shard)
+	return c.config.Nodes.GetReplicas(extent.ID.UploadID().Shard)
 }
 
 // ChoosePeer returns the node through which the data with key is fetched, or this node if it

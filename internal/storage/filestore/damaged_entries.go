@@ -14,7 +14,7 @@ func (s *Store) getQuarantineDirectory() string { return filepath.Join(s.directo
 // quarantineFile frees the path of id after an unlink or a rename has failed with cause.
 // The caller holds the write lock of namespace.
 func (s *Store) quarantineFile(id model.ExtentID, cause error) error {
-	s.durableShards.Delete(id.Stage().Shard) // The rebuild can fail between its exchange and its sync.
+	s.durableShards.Delete(id.UploadID().Shard) // The rebuild can fail between its exchange and its sync.
 	if err := durable.RebuildDirectoryWithout(s.getPath(id), s.getQuarantineDirectory()); err != nil {
 		return errors.Join(cause, err)
 	}

@@ -12,7 +12,7 @@ import (
 	"gitfleet/internal/storage/durable/durabletest"
 )
 
-var intactID = testID.Stage().NewExtentID(1)
+var intactID = testID.UploadID().NewExtentID(1)
 
 // createUnremovableEntry stores the extent intactID, and a directory with an entry at the path of
 // testID. Like a damaged inode, that can be neither read, unlinked nor replaced.

@@ -18,7 +18,7 @@ func TestAcquire_readsMoreExtentsThanTheDescriptorLimit(t *testing.T) {
 	spool := createSpool(t, store, testContent[:1])
 	spool.Finish(nil)
 	for index := range uint64(descriptorLimit) {
-		id := model.Stage{Shard: 1, Index: 1000 + index}.NewExtentID(0)
+		id := model.UploadID{Shard: 1, Index: 1000 + index}.NewExtentID(0)
 		require.NoError(t, store.Pull(t.Context(), id, spool.Extent()))
 		file, err := store.Acquire(id)
 		require.NoError(t, err)

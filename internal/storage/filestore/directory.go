@@ -22,7 +22,7 @@ func (s *Store) getShardDirectory(shard model.ShardID) string {
 }
 
 func (s *Store) getPath(id model.ExtentID) string {
-	return filepath.Join(s.getShardDirectory(id.Stage().Shard), id.String())
+	return filepath.Join(s.getShardDirectory(id.UploadID().Shard), id.String())
 }
 
 // recoverDirectory also syncs every directory, because an earlier process may have ended
@@ -103,7 +103,7 @@ func (s *Store) moveIntoShard(id model.ExtentID, temporaryPath string) error {
 func (s *Store) renameDurably(id model.ExtentID, temporaryPath string) error {
 	s.markUnreliable(id)
 	path := s.getPath(id)
-	if err := s.createShardDirectory(id.Stage().Shard); err != nil {
+	if err := s.createShardDirectory(id.UploadID().Shard); err != nil {
 		return err
 	}
 	if err := os.Rename(temporaryPath, path); err != nil {
@@ -162,13 +162,13 @@ func (s *Store) listFiles(shard model.ShardID) ([]model.ExtentID, error) {
 func (s *Store) RemoveShard(shard model.ShardID) error {
 	s.namespace.Lock()
 	defer s.namespace.Unlock()
-	s.closeFiles(func(id model.ExtentID, _ *chunkfile.File) bool { return id.Stage().Shard == shard })
+	s.closeFiles(func(id model.ExtentID, _ *chunkfile.File) bool { return id.UploadID().Shard == shard })
 	if err := durable.RemoveOrQuarantineDirectory(s.getShardDirectory(shard), s.getQuarantineDirectory()); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.unverified, func(id model.ExtentID, _ int64) bool { return id.Stage().Shard == shard })
-	maps.DeleteFunc(s.unreliable, func(id model.ExtentID, _ bool) bool { return id.Stage().Shard == shard })
+	maps.DeleteFunc(s.unverified, func(id model.ExtentID, _ int64) bool { return id.UploadID().Shard == shard })
+	maps.DeleteFunc(s.unreliable, func(id model.ExtentID, _ bool) bool { return id.UploadID().Shard == shard })
 	return nil
 }

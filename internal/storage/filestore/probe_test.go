@@ -37,7 +37,7 @@ func TestCheckDirectories_failsForARegularFileInPlaceOfADirectoryOfAnEarlierProc
 	store := startStores(t)[0]
 	replicateContent(t, []byte("content"), store)
 	store.durableShards.Clear() // As after a restart.
-	path := store.getShardDirectory(testID.Stage().Shard)
+	path := store.getShardDirectory(testID.UploadID().Shard)
 	require.NoError(t, errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, 0o600)))
 	err := store.CheckDirectories()
 	knownbug.ExpectFailure(t, "a node keeps its leaderships with some faults of blobs", func(t require.TestingT) { require.Error(t, err) })

@@ -58,13 +58,13 @@ func (r replicaSource) ReadChunk(index int, buffer []byte) (chunkfile.Chunk, err
 // ListOtherReplicas returns the other replicas of an extent, rotated so that different values
 // of rotation prefer different nodes.
 func (s *Store) ListOtherReplicas(id model.ExtentID, rotation int) []model.NodeID {
-	nodes := slices.DeleteFunc(slices.Clone(s.nodes.GetReplicas(id.Stage().Shard)), func(node model.NodeID) bool {
+	nodes := slices.DeleteFunc(slices.Clone(s.nodes.GetReplicas(id.UploadID().Shard)), func(node model.NodeID) bool {
 		return node == s.network.Self()
 	})
 	if len(nodes) == 0 {
 		return nil
 	}
-	start := (id.Stage().Index + uint64(rotation)) % uint64(len(nodes))
+	start := (id.UploadID().Index + uint64(rotation)) % uint64(len(nodes))
 	liveNodes := s.nodes.ListLiveNodes()
 	var live, failed []model.NodeID
 	for _, node := range slices.Concat(nodes[start:], nodes[:start]) {

@@ -138,7 +138,7 @@ func (s *Store) ListUnreliable(shard model.ShardID) (ids []model.ExtentID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id := range s.unreliable {
-		if id.Stage().Shard == shard {
+		if id.UploadID().Shard == shard {
 			ids = append(ids, id)
 		}
 	}

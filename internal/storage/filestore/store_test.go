@@ -23,7 +23,7 @@ import (
 const chunkBytes = chunkfile.ChunkBytes
 
 var (
-	testID      = model.Stage{Shard: 1, Index: 8}.NewExtentID(0)
+	testID      = model.UploadID{Shard: 1, Index: 8}.NewExtentID(0)
 	testContent = filetest.GenerateContent(5*chunkBytes + 123)
 	testExtent  = model.Extent{ID: testID, Size: int64(len(testContent))}
 )
@@ -282,7 +282,7 @@ func TestClose_waitsForRepairsAndStartsNoMore(t *testing.T) {
 	store.Close()
 	require.EqualValues(t, 1, completedCount.Load())
 
-	store.startRepair(testID.Stage().NewExtentID(1), repair)
+	store.startRepair(testID.UploadID().NewExtentID(1), repair)
 	store.background.Wait()
 	require.EqualValues(t, 1, completedCount.Load())
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 const (
@@ -31,7 +31,7 @@ var evictionCounters = promauto.NewCounterVec(prometheus.CounterOpts{
 // GetClientLimit returns the number of client connections. They take a third of the descriptors, and
 // their temporary files another third. The rest is for peers, workers and stored files.
 func GetClientLimit() int {
-	return int(min(getDescriptorLimit()/3, uint64(quota.ClientConnections.GetBytes()/clientConnectionBytes)))
+	return int(min(getDescriptorLimit()/3, uint64(budget.ClientConnections.GetBytes()/clientConnectionBytes)))
 }
 
 // GetHandshakeLimit returns the number of peer connections that have not authenticated yet.

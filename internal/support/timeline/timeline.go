@@ -22,22 +22,22 @@ const (
 	maxStageCount = 24
 )
 
-// Stage is the total time of one kind of wait or work. Stages can overlap or contain each other.
+// Span is the total time of one kind of wait or work. Spans can overlap or contain each other.
 //
-//msgp:tuple Stage
-type Stage struct {
+//msgp:tuple Span
+type Span struct {
 	Name     string
 	Duration time.Duration
 }
 
-// Stages is a list in the order in which the stages first ended.
-type Stages []Stage
+// Spans is a list in the order in which the stages first ended.
+type Spans []Span
 
 // String returns text such as "validate=12ms replicate=1.3s".
-func (s Stages) String() string {
+func (s Spans) String() string {
 	fields := make([]string, len(s))
-	for index, stage := range s {
-		fields[index] = stage.Name + "=" + stage.Duration.Round(time.Millisecond).String()
+	for index, span := range s {
+		fields[index] = span.Name + "=" + span.Duration.Round(time.Millisecond).String()
 	}
 	return strings.Join(fields, " ")
 }
@@ -47,8 +47,8 @@ func (s Stages) String() string {
 type Timeline struct {
 	context.Context
 
-	mutex  sync.Mutex
-	stages Stages
+	mutex sync.Mutex
+	spans Spans
 }
 
 type contextKey struct{}
@@ -62,19 +62,19 @@ func (t *Timeline) Value(key any) any {
 }
 
 // ListStages returns a copy of the stages so far.
-func (t *Timeline) ListStages() Stages {
+func (t *Timeline) ListStages() Spans {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.Clone(t.stages)
+	return slices.Clone(t.spans)
 }
 
 // RecordStage adds the time since start to the stage name in the Timeline of ctx, if it has one.
 func RecordStage(ctx context.Context, name string, start time.Time) {
-	AddStage(ctx, Stage{name, time.Since(start)})
+	AddStage(ctx, Span{name, time.Since(start)})
 }
 
 // AddStage is RecordStage for a duration that was measured elsewhere.
-func AddStage(ctx context.Context, added Stage) {
+func AddStage(ctx context.Context, added Span) {
 	if added.Duration < MinDuration {
 		return
 	}
@@ -84,10 +84,10 @@ func AddStage(ctx context.Context, added Stage) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	index := slices.IndexFunc(t.stages, func(stage Stage) bool { return stage.Name == added.Name })
+	index := slices.IndexFunc(t.spans, func(span Span) bool { return span.Name == added.Name })
 	if index >= 0 {
-		t.stages[index].Duration += added.Duration
-	} else if len(t.stages) < maxStageCount {
-		t.stages = append(t.stages, added)
+		t.spans[index].Duration += added.Duration
+	} else if len(t.spans) < maxStageCount {
+		t.spans = append(t.spans, added)
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Stage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Span) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
@@ -17,7 +17,7 @@ func (z Stage) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Span) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -43,13 +43,13 @@ func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Stage) Msgsize() (s int) {
+func (z Span) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Stages) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Spans) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
@@ -62,7 +62,7 @@ func (z Stages) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Stages) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Spans) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -72,7 +72,7 @@ func (z *Stages) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap((*z)) >= int(zb0002) {
 		(*z) = (*z)[:zb0002]
 	} else {
-		(*z) = make(Stages, zb0002)
+		(*z) = make(Spans, zb0002)
 	}
 	for zb0001 := range *z {
 		var zb0003 uint32
@@ -101,7 +101,7 @@ func (z *Stages) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Stages) Msgsize() (s int) {
+func (z Spans) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize
 	for zb0004 := range z {
 		s += 1 + msgp.StringPrefixSize + len(z[zb0004].Name) + msgp.DurationSize

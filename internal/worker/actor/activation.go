@@ -8,7 +8,7 @@ import (
 
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
@@ -105,7 +105,7 @@ func (h *Host) getVersion(ctx context.Context, state *model.RepoState) (*actor, 
 
 // getStore returns the objects of v for the call that ctx belongs to.
 func (v *version) getStore(ctx context.Context) *odb.Store {
-	return v.store.WithAccount(quota.FromContext(ctx))
+	return v.store.WithAccount(budget.FromContext(ctx))
 }
 
 // advanceActor returns the version that state names, or nil if that is older than the cached ones.
@@ -157,7 +157,7 @@ func (h *Host) loadVersion(ctx context.Context, state *model.RepoState, base *la
 	if err != nil {
 		return nil, err
 	}
-	own, err := h.loadOwnLayer(ctx, state.GetKey(), model.Snapshot{Repo: state.ID, Seq: state.Seq}, base)
+	own, err := h.loadOwnLayer(ctx, state.GetKey(), model.LayerID{Repo: state.ID, Seq: state.Seq}, base)
 	if err != nil {
 		return nil, err
 	}
@@ -177,8 +177,8 @@ func (h *Host) buildVersion(ctx context.Context, inherited *inheritance, own *la
 }
 
 // loadOwnLayer advances loaded to snapshot, from this node's database and log.
-func (h *Host) loadOwnLayer(ctx context.Context, key scheduler.Key, snapshot model.Snapshot, loaded *layer.Layer) (*layer.Layer, error) {
-	if loaded.Seq == snapshot.Seq {
+func (h *Host) loadOwnLayer(ctx context.Context, key scheduler.Key, layerID model.LayerID, loaded *layer.Layer) (*layer.Layer, error) {
+	if loaded.Seq == layerID.Seq {
 		return loaded, nil
 	}
 	permit, err := h.ownLoads.Acquire(ctx, scheduler.Request{Key: key})
@@ -186,26 +186,26 @@ func (h *Host) loadOwnLayer(ctx context.Context, key scheduler.Key, snapshot mod
 		return nil, err
 	}
 	defer permit.Release()
-	for err == nil && loaded.Seq < snapshot.Seq {
-		loaded, err = h.advanceLayer(ctx, snapshot, loaded)
+	for err == nil && loaded.Seq < layerID.Seq {
+		loaded, err = h.advanceLayer(ctx, layerID, loaded)
 	}
-	if errors.Is(err, quota.ErrOverLimit) || err == nil && h.isTooLarge(estimateLayerSize(loaded)) {
+	if errors.Is(err, budget.ErrOverLimit) || err == nil && h.isTooLarge(estimateLayerSize(loaded)) {
 		return nil, errActorTooLarge
 	}
 	return loaded, err
 }
 
 // advanceLayer applies at least one of the effects between loaded and snapshot.
-func (h *Host) advanceLayer(ctx context.Context, snapshot model.Snapshot, loaded *layer.Layer) (*layer.Layer, error) {
-	account := quota.FromContext(ctx)
-	logged, err := h.readEffects(ctx, snapshot, loaded.Seq)
+func (h *Host) advanceLayer(ctx context.Context, layerID model.LayerID, loaded *layer.Layer) (*layer.Layer, error) {
+	account := budget.FromContext(ctx)
+	logged, err := h.readEffects(ctx, layerID, loaded.Seq)
 	if err != nil {
 		return nil, err
 	}
 	defer account.Uncharge(logged.chargedBytes)
 	encoded := logged.encoded
 	if logged.checkpointSeq > loaded.Seq {
-		if loaded, err = repodb.Load(account, h.dataDirectory, snapshot, logged.checkpointSeq); err != nil {
+		if loaded, err = repodb.Load(account, h.dataDirectory, layerID, logged.checkpointSeq); err != nil {
 			return nil, err
 		}
 		encoded = encoded[min(uint64(len(encoded)), loaded.Seq-logged.checkpointSeq):]
@@ -233,7 +233,7 @@ type loggedEffects struct {
 
 // readEffects locates at least one of the effects in (afterSeq, until.Seq]. checkpointSeq is
 // afterSeq if the database has none of them.
-func (h *Host) readEffects(ctx context.Context, until model.Snapshot, afterSeq uint64) (logged loggedEffects, err error) {
+func (h *Host) readEffects(ctx context.Context, until model.LayerID, afterSeq uint64) (logged loggedEffects, err error) {
 	var response *actorapi.EffectsResponse
 	logged.chargedBytes, err = requestCharged(ctx, decodedEffectFactor, func(maxBytes int64) (_ int64, err error) {
 		request := actorapi.EffectsRequest{Repo: until.Repo, AfterSeq: afterSeq, UntilSeq: until.Seq, MaxBytes: maxBytes}

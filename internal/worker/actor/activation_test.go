@@ -12,8 +12,8 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/prerequisite"
-	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb"
@@ -70,7 +70,7 @@ func TestHost_evictsIdleActorsAndLayers(t *testing.T) {
 		fork.pushCommit(mainBranch)
 		host.resident.sweepIdleEntries()
 	}
-	require.ElementsMatch(t, []model.Snapshot{{Repo: fork.state.ID}, fork.state.Lineage.Ancestors[0]}, host.resident.entries.Keys())
+	require.ElementsMatch(t, []model.LayerID{{Repo: fork.state.ID}, fork.state.Lineage.Ancestors[0]}, host.resident.entries.Keys())
 }
 
 func TestResidentSet_sweepsUntilEmpty(t *testing.T) {
@@ -78,7 +78,7 @@ func TestResidentSet_sweepsUntilEmpty(t *testing.T) {
 		host := NewHost(Config{MaxResidentBytes: 1 << 20})
 		for range 2 {
 			host.resident.pinActor(t.Context(), model.RepoID{1}, nil)
-			require.NoError(t, host.resident.addLayer(model.Snapshot{Seq: 1}, new(sharedLayer), 1))
+			require.NoError(t, host.resident.addLayer(model.LayerID{Seq: 1}, new(sharedLayer), 1))
 			time.Sleep(2 * idleSweepInterval) // The time is virtual.
 			synctest.Wait()
 			require.Zero(t, host.GetStatistics().ResidentBytes)
@@ -95,8 +95,8 @@ func TestHost_evictsActorsBeforeTheirLayers(t *testing.T) {
 	parent.pushCommit(mainBranch)
 	first := parent.fork()
 	tip := first.pushCommit(mainBranch)
-	snapshot := first.state.Lineage.Ancestors[0]
-	shared := host.resident.pinLayer(t.Context(), snapshot)
+	layerID := first.state.Lineage.Ancestors[0]
+	shared := host.resident.pinLayer(t.Context(), layerID)
 	repos := []model.RepoID{parent.state.ID, first.state.ID}
 	for range 200 {
 		fork := parent.fork()
@@ -105,7 +105,7 @@ func TestHost_evictsActorsBeforeTheirLayers(t *testing.T) {
 		require.LessOrEqual(t, host.GetStatistics().ResidentBytes, int64(maxBytes))
 	}
 	require.Greater(t, host.GetStatistics().EvictionCount, int64(100))
-	require.Same(t, shared, host.resident.pinLayer(t.Context(), snapshot))
+	require.Same(t, shared, host.resident.pinLayer(t.Context(), layerID))
 	require.Equal(t, tip, collectRefs(first.openView())[mainBranch])
 
 	host.Evict(repos)
@@ -146,7 +146,7 @@ func TestHost_RunCall_pinsActorsWithinResidentBudget(t *testing.T) {
 func TestHost_RunCall_refusesLayersAboveLimit(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	node := newTestNode(t)
-	large := node.createRepositoryWithRefs(quota.MaxLayerBytes + 1<<20)
+	large := node.createRepositoryWithRefs(budget.MaxLayerBytes + 1<<20)
 	fork := large.fork()
 	for range 2 { // From the log, and then from the database.
 		node.restartHosts()

@@ -6,7 +6,7 @@ import (
 
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/layer"
 )
 
@@ -19,7 +19,7 @@ func (d *effectBuilder) adoptFormat(ctx context.Context, updates []model.RefUpda
 	format := model.FindUpdateFormat(updates)
 	d.state, d.inherited = new(*d.state), new(*d.inherited) // The request and the committed version keep theirs.
 	d.state.Format, d.inherited.format, d.change.Format = format, format, format
-	d.store = d.host.newStore(d.inherited, nil).WithAccount(quota.FromContext(ctx))
+	d.store = d.host.newStore(d.inherited, nil).WithAccount(budget.FromContext(ctx))
 }
 
 // adoptDefaultBranch makes a branch of accepted the default branch, if none was chosen.

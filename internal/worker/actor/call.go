@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"syscall"
 
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/panics"
-	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 )
@@ -25,7 +25,7 @@ func isSizeError(err error) bool {
 
 // call is the context of one Host.RunCall.
 type call struct {
-	*quota.Account
+	*budget.Account
 	// pinned lists the resident entries that the call uses. residentSet.mutex guards it.
 	pinned []*residentEntry
 }
@@ -79,9 +79,9 @@ func markDiskErrorUnavailable(err error) error {
 // charging copyCount times its size. request returns the size of a response that it omitted because
 // of maxBytes, where 0 means no limit. The caller refunds chargedBytes, or the part that it does not keep.
 func requestCharged(ctx context.Context, copyCount int64, request func(maxBytes int64) (omittedBytes int64, err error)) (chargedBytes int64, err error) {
-	account, maxBytes := quota.FromContext(ctx), int64(0)
+	account, maxBytes := budget.FromContext(ctx), int64(0)
 	if account.IsLimited() {
-		maxBytes = quota.UnchargedResponseBytes
+		maxBytes = budget.UnchargedResponseBytes
 	}
 	for {
 		if maxBytes, err = request(maxBytes); maxBytes == 0 || err != nil {

@@ -16,7 +16,7 @@ import (
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
@@ -44,7 +44,7 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	for layerCount := range len(inherited.layers) + 1 {
 		input.FirstPacks = append(input.FirstPacks, inherited.countPacks(layerCount))
 	}
-	if err := quota.FromContext(ctx).Spend(measurePacks(store.ListPacks()[input.FirstPacks[input.MinKeptCount]:]) / copySpeedup); err != nil {
+	if err := budget.FromContext(ctx).Spend(measurePacks(store.ListPacks()[input.FirstPacks[input.MinKeptCount]:]) / copySpeedup); err != nil {
 		return nil, err
 	}
 	if !request.IsImmediate {
@@ -131,7 +131,7 @@ func listTargets(refs layer.Refs) (ids []object.ID) {
 
 // openOwnLayer returns the repository's own layer at a retained seq, and a store of only its packs.
 func (h *Host) openOwnLayer(ctx context.Context, state *model.RepoState, seq uint64) (*layer.Layer, *odb.Store, error) {
-	own, err := h.loadOwnLayer(ctx, state.GetKey(), model.Snapshot{Repo: state.ID, Seq: seq}, new(layer.Layer))
+	own, err := h.loadOwnLayer(ctx, state.GetKey(), model.LayerID{Repo: state.ID, Seq: seq}, new(layer.Layer))
 	if err != nil {
 		return nil, nil, err
 	}

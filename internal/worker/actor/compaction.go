@@ -15,7 +15,7 @@ import (
 	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
@@ -77,7 +77,7 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		return newStageResponse(work), nil
 	}
 	packs := committed.store.ListPacks()[first:end]
-	if err := quota.FromContext(ctx).Spend(measurePacks(packs) / copySpeedup); err != nil {
+	if err := budget.FromContext(ctx).Spend(measurePacks(packs) / copySpeedup); err != nil {
 		return nil, err
 	}
 	source, err := visibility.NewChecker(ctx, committed.getStore(ctx)).PrepareMerge(first)
@@ -196,7 +196,7 @@ func getMaxLoggedMergeBytes(isFlattening bool, packs []*odb.Pack) int {
 // maxLoggedBytes and a small index, and otherwise in the extents of the stage.
 func (h *Host) writeMergedPack(ctx context.Context, request *actorapi.StageRequest, maxLoggedBytes int, write func(data, index io.Writer) error) (*layer.Pack, error) {
 	// One copy is the buffer, and one the response.
-	if err := quota.FromContext(ctx).Charge(2 * int64(maxLoggedBytes)); err != nil {
+	if err := budget.FromContext(ctx).Charge(2 * int64(maxLoggedBytes)); err != nil {
 		return nil, err
 	}
 	data := h.newPartWriter(ctx, request.Stage.NewExtentID(mergedPackOrdinal), maxLoggedBytes)
@@ -335,7 +335,7 @@ func (h *Host) listUncopiedRefs(ctx context.Context, inherited *inheritance, own
 		if _, isInherited := keptRefs.Find(entry.Ref.Name); own.HasRefEntry(entry.Ref.Name) || entry.HidesInherited && !isInherited {
 			continue
 		}
-		if err := quota.FromContext(ctx).Charge(decodedEffectFactor * (layer.EntryBytes + int64(len(entry.Ref.Name)))); err != nil {
+		if err := budget.FromContext(ctx).Charge(decodedEffectFactor * (layer.EntryBytes + int64(len(entry.Ref.Name)))); err != nil {
 			return nil, err
 		}
 		if entries = append(entries, entry); len(entries) == limit {

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
@@ -31,7 +31,7 @@ func (h *Host) Checkpoint(ctx context.Context, request *actorapi.CheckpointReque
 	lock.Lock()
 	defer lock.Unlock()
 	// The node has reserved the memory for the effects. The work is mostly the scan of the tables.
-	if err := quota.FromContext(ctx).Spend(h.getDatabaseSize(request.Repo)); err != nil {
+	if err := budget.FromContext(ctx).Spend(h.getDatabaseSize(request.Repo)); err != nil {
 		return nil, err
 	}
 	return nil, repodb.Checkpoint(h.dataDirectory, request, func(extent model.Extent) ([]byte, error) { return h.readLoggedRows(ctx, request, extent) })
@@ -51,11 +51,11 @@ func (h *Host) readLoggedRows(ctx context.Context, request *actorapi.CheckpointR
 }
 
 // VerifyDatabase implements actorapi.VerifyDatabase.
-func (h *Host) VerifyDatabase(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Empty, error) {
-	if err := quota.FromContext(ctx).Charge(verifiedCopyCount * h.getDatabaseSize(snapshot.Repo)); err != nil {
+func (h *Host) VerifyDatabase(ctx context.Context, layerID *model.LayerID) (*actorapi.Empty, error) {
+	if err := budget.FromContext(ctx).Charge(verifiedCopyCount * h.getDatabaseSize(layerID.Repo)); err != nil {
 		return nil, err
 	}
-	return nil, repodb.Verify(h.dataDirectory, *snapshot)
+	return nil, repodb.Verify(h.dataDirectory, *layerID)
 }
 
 // getDatabaseSize returns 0 after an error, which the use of the file reports.
@@ -81,11 +81,11 @@ func (h *Host) ReadEvents(ctx context.Context, request *actorapi.EventsRequest) 
 		}
 		return hasSpace()
 	}
-	until := model.Snapshot{Repo: request.Repo.ID, Seq: request.Repo.Seq}
+	until := model.LayerID{Repo: request.Repo.ID, Seq: request.Repo.Seq}
 	for response.LastSeq < until.Seq && hasSpace() {
 		logged, err := h.readLoggedEvents(ctx, request.Repo.GetKey(), until, response.LastSeq)
 		if err == nil && logged.checkpointSeq > response.LastSeq {
-			err = repodb.ReadEvents(quota.FromContext(ctx), h.dataDirectory, until.Repo, response.LastSeq, logged.checkpointSeq, addEvent)
+			err = repodb.ReadEvents(budget.FromContext(ctx), h.dataDirectory, until.Repo, response.LastSeq, logged.checkpointSeq, addEvent)
 		}
 		if err != nil {
 			return nil, err
@@ -102,7 +102,7 @@ func (h *Host) ReadEvents(ctx context.Context, request *actorapi.EventsRequest) 
 }
 
 // readLoggedEvents is readEffects for a call that keeps the ref updates of the result.
-func (h *Host) readLoggedEvents(ctx context.Context, key scheduler.Key, until model.Snapshot, afterSeq uint64) (loggedEffects, error) {
+func (h *Host) readLoggedEvents(ctx context.Context, key scheduler.Key, until model.LayerID, afterSeq uint64) (loggedEffects, error) {
 	permit, err := h.ownLoads.Acquire(ctx, scheduler.Request{Key: key})
 	if err != nil {
 		return loggedEffects{}, err
@@ -112,5 +112,5 @@ func (h *Host) readLoggedEvents(ctx context.Context, key scheduler.Key, until mo
 	if err != nil {
 		return logged, err
 	}
-	return logged, quota.FromContext(ctx).Charge(retainedEffectFactor * sumLengths(logged.encoded))
+	return logged, budget.FromContext(ctx).Charge(retainedEffectFactor * sumLengths(logged.encoded))
 }

@@ -15,8 +15,8 @@ import (
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/failpoint"
-	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -49,11 +49,11 @@ type reachableSet struct {
 
 func newDerivedCache() *derivedCache {
 	reachableSets := otter.Must(&otter.Options[[16]byte, reachableSet]{
-		MaximumWeight: quota.ReachableSetCacheBytes,
+		MaximumWeight: budget.ReachableSetCacheBytes,
 		Weigher:       func(_ [16]byte, cached reachableSet) uint32 { return cached.size },
 	})
 	walkedFamilies := otter.Must(&otter.Options[model.RepoID, bool]{MaximumSize: maxWalkedFamilyCount})
-	return &derivedCache{rebuiltEntries: odb.NewCache(quota.RebuiltEntryCacheBytes, ""), reachableSets: reachableSets, walkedFamilies: walkedFamilies}
+	return &derivedCache{rebuiltEntries: odb.NewCache(budget.RebuiltEntryCacheBytes, ""), reachableSets: reachableSets, walkedFamilies: walkedFamilies}
 }
 
 // deriveSpec is the content of actorapi.DeriveRequest.Spec. It asks for the result of Clone, for the
@@ -62,7 +62,7 @@ func newDerivedCache() *derivedCache {
 type deriveSpec struct {
 	Format          object.Format
 	Lineage         model.Lineage
-	Clone           *uploadpack.Derivation
+	Clone           *uploadpack.DerivedPackKey
 	ChangeTablePack *int
 	Root            object.ID
 }
@@ -118,14 +118,14 @@ func (e *fetchEnvironment) requestOptional(store *odb.Store, spec *deriveSpec, h
 	return data, err
 }
 
-func (e *fetchEnvironment) Derive(derivation *uploadpack.Derivation) (*uploadpack.DerivedPack, error) {
+func (e *fetchEnvironment) Derive(derivedKey *uploadpack.DerivedPackKey) (*uploadpack.DerivedPack, error) {
 	state := e.view.State
-	spec := &deriveSpec{Format: state.Format, Lineage: model.Lineage{Ancestors: state.Lineage.Ancestors}, Clone: derivation}
-	if derivation.PackCount > e.view.InheritedPackCount {
-		spec.Lineage.Ancestors = append(slices.Clip(spec.Lineage.Ancestors), state.GetSnapshot())
+	spec := &deriveSpec{Format: state.Format, Lineage: model.Lineage{Ancestors: state.Lineage.Ancestors}, Clone: derivedKey}
+	if derivedKey.PackCount > e.view.InheritedPackCount {
+		spec.Lineage.Ancestors = append(slices.Clip(spec.Lineage.Ancestors), state.GetLayerID())
 	}
 	var historyPosition actorapi.HistoryPosition
-	if commit, found := derivation.FindSingleCommit(); found && derivation.FilterKind == protocol.NoFilter {
+	if commit, found := derivedKey.FindSingleCommit(); found && derivedKey.FilterKind == protocol.NoFilter {
 		historyPosition = actorapi.HistoryPosition{FirstPack: e.view.Store.ListPacks()[0].Index.GetKey(), Generation: e.view.Store.GetCommit(commit).Generation}
 	}
 	failpoint.WaitIfHeld(failpoint.Planning)

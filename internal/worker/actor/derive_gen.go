@@ -93,7 +93,7 @@ func (z *deriveSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Clone = nil
 			} else {
 				if z.Clone == nil {
-					z.Clone = new(uploadpack.Derivation)
+					z.Clone = new(uploadpack.DerivedPackKey)
 				}
 				bts, err = z.Clone.UnmarshalMsg(bts)
 				if err != nil {

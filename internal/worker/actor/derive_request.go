@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/actorapi"
 )
 
 const (
 	// maxDeriveWaitCount keeps the calls that wait for derived results from filling a shared worker.
-	maxDeriveWaitCount = quota.MaxActorCalls / 4
+	maxDeriveWaitCount = budget.MaxActorCalls / 4
 	// After dedicatedDeriveTimeout, a call releases a dedicated worker and waits in an exclusive one. A cached result arrives earlier.
 	dedicatedDeriveTimeout = 100 * time.Millisecond
 	// decodedDerivedFactor is the size of a decoded result relative to its encoding.
@@ -39,7 +39,7 @@ func (h *Host) awaitDerived(ctx context.Context, request *actorapi.DeriveRequest
 			return nil, result.Err
 		}
 		data := result.Val.(*actorapi.DeriveResponse).Data
-		return data, quota.FromContext(ctx).Charge(decodedDerivedFactor * int64(len(data)))
+		return data, budget.FromContext(ctx).Charge(decodedDerivedFactor * int64(len(data)))
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -11,7 +11,7 @@ import (
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkcache"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
@@ -61,7 +61,7 @@ func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*acto
 	if response.Plan != nil {
 		result.ClonedTips = selectClonedTips(view, response.FirstWants)
 		if len(response.Plan.Extents) > 0 {
-			result.Version = &actorapi.FetchVersion{Snapshot: state.GetSnapshot(), LineageDigest: computeLineageDigest(&state.Lineage)}
+			result.Version = &actorapi.FetchVersion{LayerID: state.GetLayerID(), LineageDigest: computeLineageDigest(&state.Lineage)}
 		}
 	}
 	return result, nil
@@ -72,7 +72,7 @@ func selectFetchState(request *actorapi.FetchRequest) (*model.RepoState, error) 
 	if request.ResumedVersion == nil {
 		return &request.Repo, nil
 	}
-	state, resumed := request.Repo, request.ResumedVersion.Snapshot
+	state, resumed := request.Repo, request.ResumedVersion.LayerID
 	if resumed.Repo != state.ID || resumed.Seq > state.Seq || resumed.Seq < state.Collected.End || request.ResumedVersion.LineageDigest != computeLineageDigest(&state.Lineage) {
 		return nil, errVersionReplaced
 	}
@@ -107,7 +107,7 @@ func (e *fetchEnvironment) CreateExtent() (uploadpack.ExtentWriter, error) {
 }
 
 func (e *fetchEnvironment) createSpool(createFile func(context.Context) (*chunkcache.Writer, error)) (uploadpack.ExtentWriter, error) {
-	if err := quota.FromContext(e.ctx).Charge(spoolBytes); err != nil {
+	if err := budget.FromContext(e.ctx).Charge(spoolBytes); err != nil {
 		return nil, err
 	}
 	file, err := createFile(e.ctx)

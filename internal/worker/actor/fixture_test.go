@@ -19,7 +19,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/filestore"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb"
@@ -77,7 +77,7 @@ func newTestNode(t testing.TB) *testNode {
 		if n.observeLayerRequest != nil {
 			n.observeLayerRequest(request)
 		}
-		whole, err := tryCallHost(n, (*Host).ExportLayer, &request.Snapshot)
+		whole, err := tryCallHost(n, (*Host).ExportLayer, &request.LayerID)
 		if err != nil {
 			return nil, err
 		}
@@ -122,7 +122,7 @@ func (n *testNode) restartHosts() {
 		Node: n.mux, WaitForOutput: func() {}, MaxResidentBytes: 32 << 20,
 	}
 	n.exclusiveHost = NewHost(config)
-	config.Quota = quota.NewPool(func(int) {})
+	config.Quota = budget.NewPool(func(int) {})
 	n.host = NewHost(config)
 }
 
@@ -183,7 +183,7 @@ func (r *testRepository) fork() *testRepository {
 	fork.state.Format, fork.state.Lineage = r.state.Format, r.state.Lineage
 	if r.state.Seq > 0 {
 		r.pinnedSeqs = append(r.pinnedSeqs, r.state.Seq)
-		fork.state.Lineage.Ancestors = append(slices.Clip(r.state.Lineage.Ancestors), r.state.GetSnapshot())
+		fork.state.Lineage.Ancestors = append(slices.Clip(r.state.Lineage.Ancestors), r.state.GetLayerID())
 	}
 	return fork
 }
@@ -250,7 +250,7 @@ func (r *testRepository) pushCommit(name string) object.ID {
 func (r *testRepository) newStageRequest() *actorapi.StageRequest {
 	r.node.commitCount++
 	return &actorapi.StageRequest{
-		Repo: r.state, Stage: model.Stage{Shard: 1, Index: uint64(r.node.commitCount)}, ClusterVersion: r.node.clusterVersion,
+		Repo: r.state, Stage: model.UploadID{Shard: 1, Index: uint64(r.node.commitCount)}, ClusterVersion: r.node.clusterVersion,
 		SizeBytes: r.sizeBytes, CopiedBytes: r.copiedBytes,
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/layer"
 )
 
@@ -32,7 +32,7 @@ type keptTags struct {
 func (v *version) selectTags(ctx context.Context, commit odb.Location, start string) (kept keptTags, err error) {
 	var candidates []model.Ref
 	for ref := range v.refs.Iterate(protocol.TagPrefix) {
-		if err := quota.FromContext(ctx).Charge(keptTagBytes + 4*int64(len(ref.Name))); err != nil {
+		if err := budget.FromContext(ctx).Charge(keptTagBytes + 4*int64(len(ref.Name))); err != nil {
 			return kept, err
 		}
 		candidates = append(candidates, ref)

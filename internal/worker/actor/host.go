@@ -13,7 +13,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/storage/chunkcache"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 )
@@ -30,7 +30,7 @@ type Config struct {
 	// WaitForOutput blocks while earlier responses occupy too much memory.
 	WaitForOutput func()
 	// Quota is nil in a worker that runs one call at a time.
-	Quota *quota.Pool
+	Quota *budget.Pool
 	// MaxResidentBytes bounds the actors and inherited layers that stay in memory.
 	MaxResidentBytes int64
 	// MaxActors additionally bounds the number of actors, unless it is 0.
@@ -40,7 +40,7 @@ type Config struct {
 // Host runs the actors of one worker. It is safe for concurrent use.
 type Host struct {
 	dataDirectory string
-	quota         *quota.Pool
+	quota         *budget.Pool
 	node          transport.Endpoint
 	waitForOutput func()
 	extents       *chunkcache.Client
@@ -66,7 +66,7 @@ type Host struct {
 
 // NewHost returns a host without active actors.
 func NewHost(config Config) *Host {
-	objects := odb.NewCache(quota.ObjectCacheBytes, config.SpillDirectory)
+	objects := odb.NewCache(budget.ObjectCacheBytes, config.SpillDirectory)
 	return &Host{
 		dataDirectory: config.DataDirectory,
 		quota:         config.Quota,
@@ -85,7 +85,7 @@ func NewHost(config Config) *Host {
 
 // newLoadQueue leaves half of the loads to others while those of one repository wait for a large index.
 func newLoadQueue(name string) *scheduler.Queue {
-	return scheduler.NewQueue(scheduler.Config{Name: name, Capacity: quota.MaxLoads, Share: quota.MaxLoads / 2, MaxWaiting: scheduler.Unlimited})
+	return scheduler.NewQueue(scheduler.Config{Name: name, Capacity: budget.MaxLoads, Share: budget.MaxLoads / 2, MaxWaiting: scheduler.Unlimited})
 }
 
 // requireExclusive fails with status.NeedsExclusive in a shared worker.
@@ -97,4 +97,4 @@ func (h *Host) requireExclusive(reason string) error {
 }
 
 // isTooLarge reports whether layers of size bytes need an exclusive worker.
-func (h *Host) isTooLarge(size int64) bool { return h.quota != nil && size > quota.MaxLayerBytes }
+func (h *Host) isTooLarge(size int64) bool { return h.quota != nil && size > budget.MaxLayerBytes }

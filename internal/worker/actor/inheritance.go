@@ -17,8 +17,8 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/panics"
-	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
@@ -67,7 +67,7 @@ func (h *Host) openLineage(ctx context.Context, format object.Format, lineage mo
 	if err != nil {
 		return nil, err
 	}
-	return h.newStore(inherited, nil).WithAccount(quota.FromContext(ctx)), nil
+	return h.newStore(inherited, nil).WithAccount(budget.FromContext(ctx)), nil
 }
 
 func (h *Host) loadInheritance(ctx context.Context, format object.Format, lineage model.Lineage) (*inheritance, error) {
@@ -75,16 +75,16 @@ func (h *Host) loadInheritance(ctx context.Context, format object.Format, lineag
 		return merged, nil
 	}
 	inherited := &inheritance{format: format, lineage: lineage, layers: make([]*layer.Layer, 0, len(lineage.Ancestors))}
-	pinLayer := func(snapshot model.Snapshot) *sharedLayer { return h.resident.pinLayer(ctx, snapshot) }
+	pinLayer := func(layerID model.LayerID) *sharedLayer { return h.resident.pinLayer(ctx, layerID) }
 	// In an exclusive worker, no quota bounds the memory of concurrent loads.
 	concurrentCount := 1
 	if h.quota != nil {
 		concurrentCount = max(1, len(lineage.Ancestors))
 	}
 	var size, refBytes int64
-	for snapshots := range slices.Chunk(lineage.Ancestors, concurrentCount) {
-		ancestors, err := loadMissing(snapshots, pinLayer, func(snapshot model.Snapshot) (*sharedLayer, error) {
-			return h.awaitLayer(ctx, snapshot)
+	for layerIDs := range slices.Chunk(lineage.Ancestors, concurrentCount) {
+		ancestors, err := loadMissing(layerIDs, pinLayer, func(layerID model.LayerID) (*sharedLayer, error) {
+			return h.awaitLayer(ctx, layerID)
 		})
 		if err != nil {
 			return nil, err
@@ -172,11 +172,11 @@ func loadMissing[Key, Value any](keys []Key, getCached func(Key) *Value, load fu
 }
 
 // awaitLayer joins or starts the one load of snapshot.
-func (h *Host) awaitLayer(ctx context.Context, snapshot model.Snapshot) (*sharedLayer, error) {
+func (h *Host) awaitLayer(ctx context.Context, layerID model.LayerID) (*sharedLayer, error) {
 	select {
-	case result := <-h.layerFlight.DoChan(fmt.Sprint(snapshot), func() (loaded any, err error) {
+	case result := <-h.layerFlight.DoChan(fmt.Sprint(layerID), func() (loaded any, err error) {
 		err = h.RunCall(context.Background(), func(ctx context.Context) (err error) {
-			if loaded, err = h.loadLayer(ctx, snapshot); errors.Is(err, quota.ErrOverLimit) {
+			if loaded, err = h.loadLayer(ctx, layerID); errors.Is(err, budget.ErrOverLimit) {
 				return errLineageTooLarge
 			}
 			return err
@@ -184,7 +184,7 @@ func (h *Host) awaitLayer(ctx context.Context, snapshot model.Snapshot) (*shared
 		return loaded, err
 	}):
 		if result.Err != nil {
-			return nil, fmt.Errorf("load ancestor %s at seq %d: %w", snapshot.Repo, snapshot.Seq, result.Err)
+			return nil, fmt.Errorf("load ancestor %s at seq %d: %w", layerID.Repo, layerID.Seq, result.Err)
 		}
 		return result.Val.(*sharedLayer), nil
 	case <-ctx.Done():
@@ -192,21 +192,21 @@ func (h *Host) awaitLayer(ctx context.Context, snapshot model.Snapshot) (*shared
 	}
 }
 
-func (h *Host) loadLayer(ctx context.Context, snapshot model.Snapshot) (*sharedLayer, error) {
-	if cached := h.resident.pinLayer(ctx, snapshot); cached != nil {
+func (h *Host) loadLayer(ctx context.Context, layerID model.LayerID) (*sharedLayer, error) {
+	if cached := h.resident.pinLayer(ctx, layerID); cached != nil {
 		return cached, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, layerTimeout)
 	defer cancel()
-	permit, err := h.acquireLayerLoad(ctx, snapshot.Repo)
+	permit, err := h.acquireLayerLoad(ctx, layerID.Repo)
 	if err != nil {
 		return nil, err
 	}
 	defer permit.Release()
-	base := h.findDeltaBase(snapshot.Repo)
+	base := h.findDeltaBase(layerID.Repo)
 	var delta *actorapi.InheritResponse
 	_, err = requestCharged(ctx, layerCopyCount, func(maxBytes int64) (_ int64, err error) {
-		request := &actorapi.InheritRequest{Snapshot: snapshot, Base: base.GetSnapshot(snapshot.Repo), MaxBytes: maxBytes}
+		request := &actorapi.InheritRequest{LayerID: layerID, Base: base.GetSnapshot(layerID.Repo), MaxBytes: maxBytes}
 		if delta, err = actorapi.GetLayer.Call(ctx, h.node, request); err != nil {
 			return 0, err
 		}
@@ -225,8 +225,8 @@ func (h *Host) loadLayer(ctx context.Context, snapshot model.Snapshot) (*sharedL
 	if loaded.openPacks, err = h.openPacks(ctx, loaded.Packs); err != nil {
 		return nil, err
 	}
-	h.deltaBases.Add(snapshot.Repo, weak.Make(loaded.Layer))
-	return loaded, h.resident.addLayer(snapshot, loaded, packOverheadBytes+estimateLayerSize(loaded.Layer))
+	h.deltaBases.Add(layerID.Repo, weak.Make(loaded.Layer))
+	return loaded, h.resident.addLayer(layerID, loaded, packOverheadBytes+estimateLayerSize(loaded.Layer))
 }
 
 // acquireLayerLoad adds jitter to a long wait. While the index of a moving parent is fetched, the loads of its
@@ -259,20 +259,20 @@ func (h *Host) findDeltaBase(repo model.RepoID) *layer.Layer {
 
 // ExportLayer implements actorapi.ExportLayer. It bypasses the actor, whose activation
 // may be waiting for another export.
-func (h *Host) ExportLayer(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Payload, error) {
-	own, err := h.loadOwnLayer(ctx, snapshot.Repo.GetKey(), *snapshot, new(layer.Layer))
+func (h *Host) ExportLayer(ctx context.Context, layerID *model.LayerID) (*actorapi.Payload, error) {
+	own, err := h.loadOwnLayer(ctx, layerID.Repo.GetKey(), *layerID, new(layer.Layer))
 	if err != nil {
 		return nil, err
 	}
-	if own.EffectID != snapshot.EffectID {
+	if own.EffectID != layerID.EffectID {
 		return nil, status.Errorf(status.NotFound, "repository %s has effect id %x at seq %d, expected %x: a forced recovery lost the snapshot",
-			snapshot.Repo, own.EffectID, snapshot.Seq, snapshot.EffectID)
+			layerID.Repo, own.EffectID, layerID.Seq, layerID.EffectID)
 	}
-	if err := quota.FromContext(ctx).Charge(own.GetDecodedRefBytes()); err != nil {
+	if err := budget.FromContext(ctx).Charge(own.GetDecodedRefBytes()); err != nil {
 		return nil, err
 	}
 	delta := own.ComputeDelta(new(layer.Layer))
-	if err := quota.FromContext(ctx).Charge(2 * int64(delta.Msgsize())); err != nil { // The payload and its frame.
+	if err := budget.FromContext(ctx).Charge(2 * int64(delta.Msgsize())); err != nil { // The payload and its frame.
 		return nil, err
 	}
 	return &actorapi.Payload{Data: layer.Encode(delta)}, nil

@@ -49,7 +49,7 @@ func TestHost_loadInheritance_loadsOneLayerAtATimeInAnExclusiveWorker(t *testing
 	node.restartHosts()
 	ancestors := r.state.Lineage.Ancestors
 	node.observeLayerRequest = func(request *actorapi.InheritRequest) {
-		for index, older := range ancestors[:slices.Index(ancestors, request.Snapshot)] {
+		for index, older := range ancestors[:slices.Index(ancestors, request.LayerID)] {
 			assert.NotNil(t, node.exclusiveHost.resident.pinLayer(t.Context(), older), "the load of layer %d has not finished", index)
 		}
 	}
@@ -65,7 +65,7 @@ func buildUnflattenedChain(root *testRepository, updateAncestor func(*testReposi
 		newest = root.fork()
 		newest.pushAccepted(newMutation(nil, newBranchUpdates(longBranchPrefix, 6000, model.RefUpdate{New: newest.pushCommit(mainBranch)})...))
 		updateAncestor(newest)
-		fork.state.Lineage.Ancestors = append(fork.state.Lineage.Ancestors, newest.state.GetSnapshot())
+		fork.state.Lineage.Ancestors = append(fork.state.Lineage.Ancestors, newest.state.GetLayerID())
 	}
 	return fork, newest
 }
@@ -115,7 +115,7 @@ func (n *testNode) requireResidentLineages(forks ...*testRepository) {
 			fork.openView()
 		}
 		n.observeLayerRequest = func(request *actorapi.InheritRequest) {
-			assert.NotZero(n.t, request.MaxBytes, "the exclusive worker loaded layer %v again", request.Snapshot)
+			assert.NotZero(n.t, request.MaxBytes, "the exclusive worker loaded layer %v again", request.LayerID)
 		}
 	}
 	n.observeLayerRequest = nil
@@ -149,7 +149,7 @@ func TestHost_loadInheritance_keepsMergedRefsResident(t *testing.T) {
 }
 
 // measureLayerAllocation returns the bytes that loadLayer allocates in a new exclusive host after the payload of snapshot has arrived.
-func (n *testNode) measureLayerAllocation(snapshot model.Snapshot) int {
+func (n *testNode) measureLayerAllocation(layerID model.LayerID) int {
 	n.restartHosts()
 	var before, after runtime.MemStats
 	n.mux.InterceptHandlers(func(ctx context.Context, methodID uint8, _ any, runHandler func(context.Context) error) error {
@@ -159,7 +159,7 @@ func (n *testNode) measureLayerAllocation(snapshot model.Snapshot) int {
 		return runHandler(ctx)
 	})
 	require.NoError(n.t, n.exclusiveHost.RunCall(n.t.Context(), func(ctx context.Context) error {
-		_, err := n.exclusiveHost.loadLayer(ctx, snapshot)
+		_, err := n.exclusiveHost.loadLayer(ctx, layerID)
 		return err
 	}))
 	runtime.ReadMemStats(&after)

@@ -9,7 +9,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 )
@@ -58,7 +58,7 @@ func (h *Host) checkRewrite(ctx context.Context, committed *version, lineage mod
 		return err
 	}
 	firstOwnPack := len(committed.inherited.packs)
-	result := h.newStore(inherited, committed.store.ListPacks()[firstOwnPack:max(firstOwnPack, firstPack)]).WithAccount(quota.FromContext(ctx))
+	result := h.newStore(inherited, committed.store.ListPacks()[firstOwnPack:max(firstOwnPack, firstPack)]).WithAccount(budget.FromContext(ctx))
 	if rewritten != nil {
 		// Another worker may repeat this call, and write the same extent ids with another index key.
 		opened, err := h.openUncachedPack(ctx, rewritten)

@@ -12,8 +12,8 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/knownbug"
-	"gitfleet/internal/support/quota"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -81,10 +81,10 @@ func TestView_knownIssueRefusesAHiddenObjectWithMoreWorkThanAnUnknownOne(t *test
 		require.NoError(t, fork.node.host.RunCall(t.Context(), func(ctx context.Context) error {
 			view, err := fork.node.host.OpenView(ctx, &fork.state)
 			require.NoError(t, err)
-			initialCost := quota.FromContext(ctx).EstimateMaxCost()
+			initialCost := budget.FromContext(ctx).EstimateMaxCost()
 			_, found, err := view.Visibility.Find(gittest.ComputeID(object.TypeBlob, content))
 			require.False(t, found)
-			cost = quota.FromContext(ctx).EstimateMaxCost() - initialCost
+			cost = budget.FromContext(ctx).EstimateMaxCost() - initialCost
 			return err
 		}))
 		return cost

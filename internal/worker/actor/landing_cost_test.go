@@ -12,8 +12,8 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/prerequisite"
-	"gitfleet/internal/support/quota"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -51,7 +51,7 @@ func (r *testRepository) measureLanding(branch string, source object.ID, data []
 	r.openView() // Loading the layers is not part of the landing.
 	err = r.node.host.RunCall(r.node.t.Context(), func(ctx context.Context) error {
 		_, err := r.node.host.Prepare(ctx, request)
-		cost = quota.FromContext(ctx).EstimateMaxCost()
+		cost = budget.FromContext(ctx).EstimateMaxCost()
 		return err
 	})
 	if err == nil {
@@ -83,7 +83,7 @@ func TestHost_Prepare_costOfALandingDoesNotGrowWithTheBranch(t *testing.T) {
 	const maxFailedCount = 10
 	measureMaxCost := func(landingCounts ...int) (maxCost time.Duration, failedCount int) {
 		r := newTestNode(t).createRepository()
-		r.node.host.resident.maxBytes = quota.ResidentBytes
+		r.node.host.resident.maxBytes = budget.ResidentBytes
 		var branches []busyBranch
 		for index, count := range landingCounts {
 			branches = append(branches, r.createBusyBranch(fmt.Sprint("branch-", index), count))
@@ -94,7 +94,7 @@ func TestHost_Prepare_costOfALandingDoesNotGrowWithTheBranch(t *testing.T) {
 				for index, source := range sources {
 					cost, err := r.measureLanding(branch.name, source, packs[index])
 					for ; round == 0 && err != nil && failedCount < maxFailedCount; failedCount++ {
-						require.ErrorIs(t, err, quota.ErrOverLimit)
+						require.ErrorIs(t, err, budget.ErrOverLimit)
 						cost, err = r.measureLanding(branch.name, source, packs[index])
 					}
 					require.NoError(t, err)

@@ -163,8 +163,8 @@ func (d *effectBuilder) isEmpty() bool {
 
 // newRowPack returns the pack of a mutation as the effect's next row extent. The node adds its bytes to the log entry.
 func (d *effectBuilder) newRowPack(index []byte, size int64, mutationIndex int) *layer.Pack {
-	snapshot := model.Snapshot{Repo: d.state.ID, Seq: d.state.Seq + 1, EffectID: d.effect.ID}
-	extent := model.NewRowExtent(snapshot, uint8(len(d.rowMutations)), size)
+	layerID := model.LayerID{Repo: d.state.ID, Seq: d.state.Seq + 1, EffectID: d.effect.ID}
+	extent := model.NewRowExtent(layerID, uint8(len(d.rowMutations)), size)
 	d.rowMutations = append(d.rowMutations, mutationIndex)
 	return &layer.Pack{Index: index, DataExtent: &extent}
 }

@@ -10,7 +10,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb"
@@ -114,7 +114,7 @@ func (h *Host) listFormerTargets(ctx context.Context, state *model.RepoState, se
 	for hasAllEvents = true; seq < state.Seq; {
 		page, err := h.ReadEvents(ctx, &actorapi.EventsRequest{Repo: *state, AfterSeq: seq})
 		if status.GetCode(err) == status.Invalid {
-			dropped, oldestCursor, readError := repodb.ReadDroppedTargets(quota.FromContext(ctx), h.dataDirectory, state.ID, seq)
+			dropped, oldestCursor, readError := repodb.ReadDroppedTargets(budget.FromContext(ctx), h.dataDirectory, state.ID, seq)
 			if readError == nil && oldestCursor > seq {
 				ids, seq, hasAllEvents = append(ids, dropped...), oldestCursor, false
 				continue

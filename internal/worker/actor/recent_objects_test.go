@@ -124,7 +124,7 @@ func TestHost_Compact_keepsDroppedTargetsWhoseEventsHaveExpired(t *testing.T) {
 	r.checkpoint()
 	_, err := tryCallHost(r.node, (*Host).ReadEvents, &actorapi.EventsRequest{Repo: r.state, AfterSeq: r.garbageMark.Seq + 3})
 	require.ErrorContains(t, err, "has expired")
-	callHost(r.node, (*Host).VerifyDatabase, new(r.state.GetSnapshot()))
+	callHost(r.node, (*Host).VerifyDatabase, new(r.state.GetLayerID()))
 
 	r.push(r.stageCollection(actorapi.CollectionRequest{MarkSeq: r.garbageMark.Seq}))
 	for index, expected := range []bool{true, true, false} {

@@ -7,7 +7,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -33,9 +33,9 @@ func (h *Host) ListRefs(ctx context.Context, request *actorapi.ListRefsRequest) 
 			return request.NeedsRunData && !slices.Contains(request.KnownRuns, hash)
 		})
 		list := &model.RefList{Omitted: true, Runs: runs, Haves: committed.listHaves(request.Repo.DefaultBranch, request.Repo.Collected.End > 0)}
-		return list, quota.FromContext(ctx).Charge(int64(list.Msgsize()))
+		return list, budget.FromContext(ctx).Charge(int64(list.Msgsize()))
 	}
-	if err := quota.FromContext(ctx).Charge(int64(totals.RefCount*listedRefBytes + 2*totals.RefNameBytes)); err != nil {
+	if err := budget.FromContext(ctx).Charge(int64(totals.RefCount*listedRefBytes + 2*totals.RefNameBytes)); err != nil {
 		return nil, err
 	}
 	return committed.listRefs(request.Repo.DefaultBranch, request.Repo.Collected.End > 0), nil

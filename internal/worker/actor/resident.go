@@ -62,7 +62,7 @@ type residentSet struct {
 
 	mutex sync.Mutex
 	// An actor's key has Seq 0, which no inherited layer has.
-	entries    *simplelru.LRU[model.Snapshot, *residentEntry]
+	entries    *simplelru.LRU[model.LayerID, *residentEntry]
 	layerCount map[model.RepoID]int
 	statistics Statistics
 	// largeBytes is the sum of getLargeBytes.
@@ -80,7 +80,7 @@ func newResidentSet(config Config, objects *odb.Cache) *residentSet {
 	return set
 }
 
-func (s *residentSet) subtractEntry(key model.Snapshot, entry *residentEntry) {
+func (s *residentSet) subtractEntry(key model.LayerID, entry *residentEntry) {
 	s.statistics.ResidentBytes -= entry.size
 	s.largeBytes -= entry.getLargeBytes()
 	entry.layer, entry.merged = nil, nil // A running call may still refer to entry.
@@ -91,7 +91,7 @@ func (s *residentSet) subtractEntry(key model.Snapshot, entry *residentEntry) {
 	}
 }
 
-func (s *residentSet) useEntry(key model.Snapshot) (*residentEntry, bool) {
+func (s *residentSet) useEntry(key model.LayerID) (*residentEntry, bool) {
 	entry, found := s.entries.Get(key)
 	if found {
 		entry.isIdle = false
@@ -116,10 +116,10 @@ func (s *residentSet) unpinEntries(c *call) {
 }
 
 // pinActor returns the actor of repo, which has no version yet if it was not resident.
-func (s *residentSet) pinActor(ctx context.Context, repo model.RepoID, ancestors []model.Snapshot) *actor {
+func (s *residentSet) pinActor(ctx context.Context, repo model.RepoID, ancestors []model.LayerID) *actor {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	key := model.Snapshot{Repo: repo}
+	key := model.LayerID{Repo: repo}
 	entry, found := s.useEntry(key)
 	if !found {
 		entry = &residentEntry{actor: new(actor)}
@@ -136,21 +136,21 @@ func (s *residentSet) pinActor(ctx context.Context, repo model.RepoID, ancestors
 }
 
 // pinLayer returns the layer at snapshot, or nil. It also pins a layer that addLayer adds later.
-func (s *residentSet) pinLayer(ctx context.Context, snapshot model.Snapshot) *sharedLayer {
+func (s *residentSet) pinLayer(ctx context.Context, layerID model.LayerID) *sharedLayer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entry := s.getLayerEntry(snapshot)
+	entry := s.getLayerEntry(layerID)
 	pinEntry(ctx, entry)
 	return entry.layer
 }
 
 // getLayerEntry returns an entry whose layer may be nil.
-func (s *residentSet) getLayerEntry(snapshot model.Snapshot) *residentEntry {
-	entry, found := s.useEntry(snapshot)
+func (s *residentSet) getLayerEntry(layerID model.LayerID) *residentEntry {
+	entry, found := s.useEntry(layerID)
 	if !found {
 		entry = new(residentEntry)
-		s.entries.Add(snapshot, entry)
-		s.layerCount[snapshot.Repo]++
+		s.entries.Add(layerID, entry)
+		s.layerCount[layerID.Repo]++
 		s.scheduleSweep()
 	}
 	return entry
@@ -160,7 +160,7 @@ func (s *residentSet) getLayerEntry(snapshot model.Snapshot) *residentEntry {
 func (s *residentSet) resizeActor(repo model.RepoID, resized *actor, size int64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	key := model.Snapshot{Repo: repo}
+	key := model.LayerID{Repo: repo}
 	if entry, found := s.entries.Peek(key); found && entry.actor == resized {
 		return s.resizeEntry(key, entry, size)
 	}
@@ -170,15 +170,15 @@ func (s *residentSet) resizeActor(repo model.RepoID, resized *actor, size int64)
 func (s *residentSet) removeActor(repo model.RepoID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.entries.Remove(model.Snapshot{Repo: repo})
+	s.entries.Remove(model.LayerID{Repo: repo})
 }
 
-func (s *residentSet) addLayer(snapshot model.Snapshot, added *sharedLayer, size int64) error {
+func (s *residentSet) addLayer(layerID model.LayerID, added *sharedLayer, size int64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entry := s.getLayerEntry(snapshot)
+	entry := s.getLayerEntry(layerID)
 	entry.layer, entry.merged = added, nil
-	return s.resizeEntry(snapshot, entry, size)
+	return s.resizeEntry(layerID, entry, size)
 }
 
 func (s *residentSet) addMergedInheritance(merged *inheritance, size int64) error {
@@ -211,7 +211,7 @@ func (s *residentSet) findMergedInheritance(lineage model.Lineage) *inheritance 
 
 // resizeEntry evicts other entries until the set is within its limits. If pinned entries leave
 // no room in a shared worker, it evicts entry and fails.
-func (s *residentSet) resizeEntry(key model.Snapshot, entry *residentEntry, size int64) (err error) {
+func (s *residentSet) resizeEntry(key model.LayerID, entry *residentEntry, size int64) (err error) {
 	s.statistics.ResidentBytes += size - entry.size
 	s.largeBytes -= entry.getLargeBytes()
 	entry.size = size
@@ -285,7 +285,7 @@ func (h *Host) Evict(repos []model.RepoID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, repo := range repos {
-		s.entries.Remove(model.Snapshot{Repo: repo})
+		s.entries.Remove(model.LayerID{Repo: repo})
 		if s.layerCount[repo] == 0 {
 			continue
 		}

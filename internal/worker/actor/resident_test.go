@@ -7,11 +7,11 @@ import (
 
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 func TestResidentSet_resizeActor_largeActorsDoNotEvictSmallOnes(t *testing.T) {
-	set := newResidentSet(Config{MaxResidentBytes: quota.ResidentBytes, Quota: quota.NewPool(nil)}, odb.NewCache(1<<20, t.TempDir()))
+	set := newResidentSet(Config{MaxResidentBytes: budget.ResidentBytes, Quota: budget.NewPool(nil)}, odb.NewCache(1<<20, t.TempDir()))
 	activateActors := func(count int, size int64) (repos []model.RepoID) {
 		for range count {
 			repo := model.NewRepoID(1)
@@ -23,7 +23,7 @@ func TestResidentSet_resizeActor_largeActorsDoNotEvictSmallOnes(t *testing.T) {
 	small := activateActors(1000, 10<<10)
 	large := activateActors(100, 2<<20)
 	for _, repo := range append(small, large[len(large)-8:]...) {
-		require.True(t, set.entries.Contains(model.Snapshot{Repo: repo}))
+		require.True(t, set.entries.Contains(model.LayerID{Repo: repo}))
 	}
-	require.LessOrEqual(t, set.statistics.ResidentBytes, int64(quota.ResidentBytes))
+	require.LessOrEqual(t, set.statistics.ResidentBytes, int64(budget.ResidentBytes))
 }

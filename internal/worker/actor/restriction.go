@@ -24,7 +24,7 @@ func (h *Host) newRestriction(inherited *inheritance) *odb.Restriction {
 	if lineage.TagList != nil {
 		restriction.TagList = *lineage.TagList
 	}
-	listAncestors := func() []model.Snapshot {
+	listAncestors := func() []model.LayerID {
 		return slices.Concat(lineage.Ancestors[:lineage.RestrictedCount], lineage.Flattened)
 	}
 	restriction.LoadReachable = func(ctx context.Context) (func(odb.Location) bool, error) {
@@ -42,7 +42,7 @@ func (h *Host) newRestriction(inherited *inheritance) *odb.Restriction {
 }
 
 // hasChangeTable reports whether the cluster has the change table of the largest pack that root may reach.
-func (h *Host) hasChangeTable(ctx context.Context, format object.Format, ancestors []model.Snapshot, root object.ID) (bool, error) {
+func (h *Host) hasChangeTable(ctx context.Context, format object.Format, ancestors []model.LayerID, root object.ID) (bool, error) {
 	store, err := h.openLineage(ctx, format, model.Lineage{Ancestors: ancestors})
 	if err != nil {
 		return false, err
@@ -67,7 +67,7 @@ func (h *Host) hasChangeTable(ctx context.Context, format object.Format, ancesto
 }
 
 // loadReachable returns the test for reachability from root in the packs of ancestors.
-func (h *Host) loadReachable(ctx context.Context, format object.Format, ancestors []model.Snapshot, root object.ID) (func(odb.Location) bool, error) {
+func (h *Host) loadReachable(ctx context.Context, format object.Format, ancestors []model.LayerID, root object.ID) (func(odb.Location) bool, error) {
 	spec := &deriveSpec{Format: format, Lineage: model.Lineage{Ancestors: ancestors}, Root: root}
 	store, err := h.openLineage(ctx, format, spec.Lineage)
 	if err != nil {

@@ -35,8 +35,8 @@ func TestHost_Fetch_refusesAReplacedResumedVersion(t *testing.T) {
 			r.deleteRef("refs/heads/secret", r.pushCommit("refs/heads/secret"))
 			r.push(r.stageImmediateCollection())
 		},
-		"other repository": func(_ *testRepository, resumed *actorapi.FetchVersion) { resumed.Snapshot.Repo = model.NewRepoID(1) },
-		"other history":    func(_ *testRepository, resumed *actorapi.FetchVersion) { resumed.Snapshot.EffectID++ },
+		"other repository": func(_ *testRepository, resumed *actorapi.FetchVersion) { resumed.LayerID.Repo = model.NewRepoID(1) },
+		"other history":    func(_ *testRepository, resumed *actorapi.FetchVersion) { resumed.LayerID.EffectID++ },
 		"other lineage":    func(_ *testRepository, resumed *actorapi.FetchVersion) { resumed.LineageDigest++ },
 	} {
 		r, request, _ := planCloneAndPushTag(t)

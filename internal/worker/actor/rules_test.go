@@ -65,11 +65,11 @@ func TestDeriveSpec_computeKey_differsForEveryInput(t *testing.T) {
 		r.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: mainBranch, New: second}))
 		r.pushCommit(mainBranch)
 		specs := []deriveSpec{{Root: first}, {Root: second}}
-		for _, derivation := range []uploadpack.Derivation{
+		for _, derivedKey := range []uploadpack.DerivedPackKey{
 			{}, {PackCount: 1}, {Tips: []byte{1}}, {Excludes: []byte{1}}, {Grafts: []byte{1}}, {FilterKind: 1}, {BlobLimit: 1}, {AllowsOffsetDeltas: true}, {AllowsThin: true},
 		} {
-			derivation.PackCount++
-			specs = append(specs, deriveSpec{Clone: &derivation})
+			derivedKey.PackCount++
+			specs = append(specs, deriveSpec{Clone: &derivedKey})
 		}
 		for index, spec := range specs {
 			key, err := spec.computeKey(r.openView().Store)
@@ -91,7 +91,7 @@ func TestHost_Compact_publishesExactlyTheFilesOfItsPacks(t *testing.T) {
 			for _, id := range response.Change.RetiredExtents {
 				delete(published, id)
 			}
-			own, err := new(layer.Layer).ApplyEncodedDelta(callHost(r.node, (*Host).ExportLayer, new(r.state.GetSnapshot())).Data)
+			own, err := new(layer.Layer).ApplyEncodedDelta(callHost(r.node, (*Host).ExportLayer, new(r.state.GetLayerID())).Data)
 			require.NoError(t, err)
 			expected := map[model.ExtentID]bool{}
 			for _, stored := range own.Packs {

@@ -3,7 +3,7 @@ package actor
 import (
 	"context"
 
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
@@ -16,7 +16,7 @@ func (h *Host) VerifyRefs(ctx context.Context, request *actorapi.ListRefsRequest
 		return nil, err
 	}
 	entries, store := layer.MergeRefEntries(committed.own), committed.getStore(ctx)
-	if err := quota.FromContext(ctx).Charge(int64(len(entries) * listedRefBytes)); err != nil {
+	if err := budget.FromContext(ctx).Charge(int64(len(entries) * listedRefBytes)); err != nil {
 		return nil, err
 	}
 	for _, entry := range entries {

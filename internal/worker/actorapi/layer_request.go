@@ -5,6 +5,6 @@ import "gitfleet/internal/model"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple LayerRequest
 
-// LayerRequest asks for the encoded layer.Delta that leads to Snapshot, either from Base, which
+// LayerRequest asks for the encoded layer.Delta that leads to LayerID, either from Base, which
 // the caller has, or from the empty layer.
-type LayerRequest struct{ Snapshot, Base model.Snapshot }
+type LayerRequest struct{ LayerID, Base model.LayerID }

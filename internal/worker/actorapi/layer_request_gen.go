@@ -11,9 +11,9 @@ func (z *LayerRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Snapshot.MarshalMsg(o)
+	o, err = z.LayerID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Snapshot")
+		err = msgp.WrapError(err, "LayerID")
 		return
 	}
 	o, err = z.Base.MarshalMsg(o)
@@ -36,9 +36,9 @@ func (z *LayerRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	bts, err = z.Snapshot.UnmarshalMsg(bts)
+	bts, err = z.LayerID.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Snapshot")
+		err = msgp.WrapError(err, "LayerID")
 		return
 	}
 	bts, err = z.Base.UnmarshalMsg(bts)
@@ -52,6 +52,6 @@ func (z *LayerRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LayerRequest) Msgsize() (s int) {
-	s = 1 + z.Snapshot.Msgsize() + z.Base.Msgsize()
+	s = 1 + z.LayerID.Msgsize() + z.Base.Msgsize()
 	return
 }

@@ -61,8 +61,8 @@ type FetchRequest struct {
 
 // FetchVersion identifies the state of a repository that a plan was computed from.
 type FetchVersion struct {
-	Snapshot      model.Snapshot `msg:"s"`
-	LineageDigest uint64         `msg:"l"`
+	LayerID       model.LayerID `msg:"s"`
+	LineageDigest uint64        `msg:"l"`
 }
 
 // FetchResponse is the answer to a git-upload-pack request: Prefix verbatim, then the
@@ -160,7 +160,7 @@ type CommitDiff struct {
 // stage's extent 0. The worker writes further extents with ordinals from 1.
 type StageRequest struct {
 	Repo  model.RepoState
-	Stage model.Stage
+	Stage model.UploadID
 	// ClusterVersion selects the formats of the result.
 	ClusterVersion model.ClusterVersion
 	// SizeBytes, CopiedBytes and CopiedRefBytes are those of the repository's record. MaxBytes is its quota, or 0 for none.
@@ -344,8 +344,9 @@ type EffectsResponse struct {
 
 // InheritRequest is a worker's LayerRequest. MaxBytes bounds the response, unless it is 0.
 type InheritRequest struct {
-	Snapshot, Base model.Snapshot
-	MaxBytes       int64
+	LayerID  model.LayerID `msg:"Snapshot"`
+	Base     model.LayerID
+	MaxBytes int64
 }
 
 // InheritResponse has an encoded layer.Delta or, if that exceeds MaxBytes, only its size.

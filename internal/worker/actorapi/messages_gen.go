@@ -1166,9 +1166,9 @@ func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				// map header, size 2
 				// string "s"
 				o = append(o, 0x82, 0xa1, 0x73)
-				o, err = z.ResumedVersion.Snapshot.MarshalMsg(o)
+				o, err = z.ResumedVersion.LayerID.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ResumedVersion", "Snapshot")
+					err = msgp.WrapError(err, "ResumedVersion", "LayerID")
 					return
 				}
 				// string "l"
@@ -1254,9 +1254,9 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "s":
-						bts, err = z.ResumedVersion.Snapshot.UnmarshalMsg(bts)
+						bts, err = z.ResumedVersion.LayerID.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ResumedVersion", "Snapshot")
+							err = msgp.WrapError(err, "ResumedVersion", "LayerID")
 							return
 						}
 					case "l":
@@ -1292,7 +1292,7 @@ func (z *FetchRequest) Msgsize() (s int) {
 	if z.ResumedVersion == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 2 + z.ResumedVersion.Snapshot.Msgsize() + 2 + msgp.Uint64Size
+		s += 1 + 2 + z.ResumedVersion.LayerID.Msgsize() + 2 + msgp.Uint64Size
 	}
 	return
 }
@@ -1364,9 +1364,9 @@ func (z *FetchResponse) MarshalMsg(b []byte) (o []byte, err error) {
 				// map header, size 2
 				// string "s"
 				o = append(o, 0x82, 0xa1, 0x73)
-				o, err = z.Version.Snapshot.MarshalMsg(o)
+				o, err = z.Version.LayerID.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Version", "Snapshot")
+					err = msgp.WrapError(err, "Version", "LayerID")
 					return
 				}
 				// string "l"
@@ -1476,9 +1476,9 @@ func (z *FetchResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "s":
-						bts, err = z.Version.Snapshot.UnmarshalMsg(bts)
+						bts, err = z.Version.LayerID.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Version", "Snapshot")
+							err = msgp.WrapError(err, "Version", "LayerID")
 							return
 						}
 					case "l":
@@ -1524,7 +1524,7 @@ func (z *FetchResponse) Msgsize() (s int) {
 	if z.Version == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 2 + z.Version.Snapshot.Msgsize() + 2 + msgp.Uint64Size
+		s += 1 + 2 + z.Version.LayerID.Msgsize() + 2 + msgp.Uint64Size
 	}
 	return
 }
@@ -1535,9 +1535,9 @@ func (z *FetchVersion) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 2
 	// string "s"
 	o = append(o, 0x82, 0xa1, 0x73)
-	o, err = z.Snapshot.MarshalMsg(o)
+	o, err = z.LayerID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Snapshot")
+		err = msgp.WrapError(err, "LayerID")
 		return
 	}
 	// string "l"
@@ -1565,9 +1565,9 @@ func (z *FetchVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "s":
-			bts, err = z.Snapshot.UnmarshalMsg(bts)
+			bts, err = z.LayerID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Snapshot")
+				err = msgp.WrapError(err, "LayerID")
 				return
 			}
 		case "l":
@@ -1590,7 +1590,7 @@ func (z *FetchVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchVersion) Msgsize() (s int) {
-	s = 1 + 2 + z.Snapshot.Msgsize() + 2 + msgp.Uint64Size
+	s = 1 + 2 + z.LayerID.Msgsize() + 2 + msgp.Uint64Size
 	return
 }
 
@@ -1831,9 +1831,9 @@ func (z *InheritRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 3
 	// string "Snapshot"
 	o = append(o, 0x83, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-	o, err = z.Snapshot.MarshalMsg(o)
+	o, err = z.LayerID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Snapshot")
+		err = msgp.WrapError(err, "LayerID")
 		return
 	}
 	// string "Base"
@@ -1868,9 +1868,9 @@ func (z *InheritRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Snapshot":
-			bts, err = z.Snapshot.UnmarshalMsg(bts)
+			bts, err = z.LayerID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Snapshot")
+				err = msgp.WrapError(err, "LayerID")
 				return
 			}
 		case "Base":
@@ -1899,7 +1899,7 @@ func (z *InheritRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InheritRequest) Msgsize() (s int) {
-	s = 1 + 9 + z.Snapshot.Msgsize() + 5 + z.Base.Msgsize() + 9 + msgp.Int64Size
+	s = 1 + 9 + z.LayerID.Msgsize() + 5 + z.Base.Msgsize() + 9 + msgp.Int64Size
 	return
 }
 

@@ -22,7 +22,7 @@ var (
 	// ResolveForkPoint computes the first effect of a restricted fork.
 	ResolveForkPoint = transport.NewMethod[ForkPointRequest, ForkPointResponse](65).WithTimeout(transport.WorkTimeout)
 	// ExportLayer encodes a pinned snapshot as a whole layer.Delta. Any replica can serve it.
-	ExportLayer = transport.NewMethod[model.Snapshot, Payload](66).WithTimeout(transport.WorkTimeout)
+	ExportLayer = transport.NewMethod[model.LayerID, Payload](66).WithTimeout(transport.WorkTimeout)
 	// Checkpoint writes effects to the repository's database.
 	Checkpoint = transport.NewMethod[CheckpointRequest, Empty](67).WithTimeout(transport.WorkTimeout)
 	// ReadEvents returns committed ref updates.
@@ -36,7 +36,7 @@ var (
 	// VerifyRefs fails with status.Invalid if a ref of the repository's own layer names an object that no layer has.
 	VerifyRefs = transport.NewMethod[ListRefsRequest, Empty](235).WithTimeout(transport.WorkTimeout)
 	// VerifyDatabase fails with status.Corrupt unless the database is intact and at Seq or later.
-	VerifyDatabase = transport.NewMethod[model.Snapshot, Empty](70)
+	VerifyDatabase = transport.NewMethod[model.LayerID, Empty](70)
 )
 
 // Methods that a worker calls on its node.

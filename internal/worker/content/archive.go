@@ -16,7 +16,7 @@ import (
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 )
 
@@ -104,7 +104,7 @@ func (r *request) measureArchive(root object.ID) (size int64, err error) {
 			size += r.store.GetEntry(location).Size
 		}
 		if size > maxSharedArchiveBytes {
-			return quota.ErrOverLimit
+			return budget.ErrOverLimit
 		}
 		return nil
 	})

@@ -16,7 +16,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actor"
 )
@@ -29,7 +29,7 @@ type request struct {
 	limit   int
 	view    *actor.View
 	store   *odb.Store
-	account *quota.Account
+	account *budget.Account
 	walker  *revwalk.Walker
 	format  object.Format
 	writer  http.ResponseWriter

@@ -9,12 +9,12 @@ import (
 
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/odb"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 )
 
 // chargedBuffer holds a response in a shared worker, which must not begin one that it may be unable to finish.
 type chargedBuffer struct {
-	account *quota.Account
+	account *budget.Account
 	data    []byte
 }
 

@@ -25,8 +25,8 @@ type Delta struct {
 }
 
 // GetSnapshot returns the name of this version of repo's layer.
-func (s Summary) GetSnapshot(repo model.RepoID) model.Snapshot {
-	return model.Snapshot{Repo: repo, Seq: s.Seq, EffectID: s.EffectID}
+func (s Summary) GetSnapshot(repo model.RepoID) model.LayerID {
+	return model.LayerID{Repo: repo, Seq: s.Seq, EffectID: s.EffectID}
 }
 
 // ComputeDelta returns the delta from base to l. It skips the refs whose memory both share.

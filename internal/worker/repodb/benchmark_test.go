@@ -59,7 +59,7 @@ func BenchmarkLoad(b *testing.B) {
 		require.True(b, h.appendEffects(tableSeq+1, 30))
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				_, err := Load(nil, h.directory, model.Snapshot{Repo: h.repo, Seq: 30}, 30)
+				_, err := Load(nil, h.directory, model.LayerID{Repo: h.repo, Seq: 30}, 30)
 				require.NoError(b, err)
 			}
 		})

@@ -64,8 +64,8 @@ func TestLoad_flippedVersionBitIsCorrupt(t *testing.T) {
 func TestCheckVersions_missingPinnedVersionIsCorrupt(t *testing.T) {
 	h := newHistory(t, 1, 40, 20, 5)
 	require.NoError(t, h.checkpoint(1, 40, 4))
-	require.NoError(t, CheckVersions(h.directory, model.Snapshot{Repo: h.repo}, []uint64{0, 4, 39, 40, 41}))
-	require.Equal(t, status.Corrupt, status.GetCode(CheckVersions(h.directory, model.Snapshot{Repo: h.repo}, []uint64{4, 5})))
+	require.NoError(t, CheckVersions(h.directory, model.LayerID{Repo: h.repo}, []uint64{0, 4, 39, 40, 41}))
+	require.Equal(t, status.Corrupt, status.GetCode(CheckVersions(h.directory, model.LayerID{Repo: h.repo}, []uint64{4, 5})))
 }
 
 func TestCheckpoint_keepsChunksWithDamagedKeyColumns(t *testing.T) {

@@ -41,7 +41,7 @@ func newHistory(t testing.TB, seed uint64, effectCount, packBytes, mergeInterval
 		current := h.layers[seq]
 		added := &layer.Pack{Ordinal: int64(seq), Data: bytes.Repeat([]byte{byte(seq)}, packBytes*int(3+seq*7%5)/5), Index: []byte{1}}
 		if len(added.Data) > chunkBytes {
-			added.DataExtent = new(model.NewRowExtent(model.Snapshot{Repo: h.repo, Seq: seq + 1, EffectID: seq + 1}, 0, int64(len(added.Data))))
+			added.DataExtent = new(model.NewRowExtent(model.LayerID{Repo: h.repo, Seq: seq + 1, EffectID: seq + 1}, 0, int64(len(added.Data))))
 			for offset := 0; offset < len(added.Data); offset += 1000 {
 				added.Data[offset] = byte(random.Uint32())
 			}
@@ -86,7 +86,7 @@ func (h *history) checkpoint(firstSeq, lastSeq uint64, pinnedSeqs ...uint64) err
 
 // compareVersion fails the test if the database returns a wrong layer, and returns its error otherwise.
 func (h *history) compareVersion(seq uint64) error {
-	loaded, err := Load(nil, h.directory, model.Snapshot{Repo: h.repo, Seq: seq}, seq)
+	loaded, err := Load(nil, h.directory, model.LayerID{Repo: h.repo, Seq: seq}, seq)
 	if err == nil {
 		require.Equal(h.t, layer.Encode(h.layers[seq].GetContents()), layer.Encode(loaded.GetContents()), "seq %d", seq)
 	}
@@ -94,7 +94,7 @@ func (h *history) compareVersion(seq uint64) error {
 }
 
 func (h *history) verify(seq uint64) error {
-	return Verify(h.directory, model.Snapshot{Repo: h.repo, Seq: seq})
+	return Verify(h.directory, model.LayerID{Repo: h.repo, Seq: seq})
 }
 
 func (h *history) readFile() []byte {

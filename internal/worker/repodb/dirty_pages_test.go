@@ -36,7 +36,7 @@ func TestCheckpoint_boundsItsDirtyBytes(t *testing.T) {
 		addEffect(effect)
 	}
 	h.rows[3] = make([]byte, 2*chunkBytes)
-	extent := model.NewRowExtent(model.Snapshot{Repo: h.repo, Seq: 3, EffectID: 3}, 0, 2*chunkBytes)
+	extent := model.NewRowExtent(model.LayerID{Repo: h.repo, Seq: 3, EffectID: 3}, 0, 2*chunkBytes)
 	addEffect(layer.Effect{AddedPacks: []*layer.Pack{{DataExtent: &extent, Index: []byte{1}}}})
 
 	for index, name := range []string{"new database", "appended pages", "copy with another page size"} {

@@ -7,7 +7,7 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
@@ -59,7 +59,7 @@ func (r *reader) scanDroppedTargets(visit func(seq uint64, hash []byte) error) e
 }
 
 // ReadDroppedTargets returns the recorded targets that were dropped after afterSeq, and the seq after which ReadEvents has every event.
-func ReadDroppedTargets(account *quota.Account, dataDirectory string, repo model.RepoID, afterSeq uint64) (ids []object.ID, oldestCursor uint64, err error) {
+func ReadDroppedTargets(account *budget.Account, dataDirectory string, repo model.RepoID, afterSeq uint64) (ids []object.ID, oldestCursor uint64, err error) {
 	err = withReader(dataDirectory, repo, afterSeq, func(r *reader) (err error) {
 		if oldestCursor, err = r.findOldestCursor(r.getLastSeq()); err != nil {
 			return err

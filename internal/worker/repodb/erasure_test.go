@@ -56,7 +56,7 @@ func TestCheckpoint_erasesCollectedObjectsWhileALaterCollectionIsRetained(t *tes
 			require.False(t, hasPack(secretSeq), "the file has the bytes of the first collection")
 			require.True(t, hasPack(retainedSeq))
 			require.False(t, pruneIfDue(firstCollectionSeq), "the erasure is repeated")
-			require.NoError(t, CheckVersions(h.directory, model.Snapshot{Repo: h.repo}, []uint64{firstCollectionSeq}))
+			require.NoError(t, CheckVersions(h.directory, model.LayerID{Repo: h.repo}, []uint64{firstCollectionSeq}))
 			require.NoError(t, h.verify(lastSeq))
 		})
 	}

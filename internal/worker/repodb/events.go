@@ -2,7 +2,7 @@ package repodb
 
 import (
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
@@ -13,7 +13,7 @@ const eventCopyCount = 6
 // ReadEvents calls visit with the event of each effect in (afterSeq, untilSeq], in order,
 // until visit returns false. An effect without ref updates has an empty event.
 // account, which may be nil, is charged for the events.
-func ReadEvents(account *quota.Account, dataDirectory string, repo model.RepoID, afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
+func ReadEvents(account *budget.Account, dataDirectory string, repo model.RepoID, afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
 	return withReader(dataDirectory, repo, untilSeq, func(r *reader) error {
 		oldestCursor, err := r.findOldestCursor(r.getLastSeq())
 		if err != nil {
@@ -27,7 +27,7 @@ func ReadEvents(account *quota.Account, dataDirectory string, repo model.RepoID,
 	})
 }
 
-func (r *reader) readEvents(account *quota.Account, afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
+func (r *reader) readEvents(account *budget.Account, afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
 	visitNext := func(event model.RefEvent) {
 		if afterSeq++; !visit(event) {
 			untilSeq = afterSeq

@@ -47,11 +47,11 @@ func TestLoad_pagesReadAreIndependentOfTheNumberOfPins(t *testing.T) {
 		require.NoError(t, h.checkpoint(1, pinCount, listSeqs(pinCount, func(uint64) bool { return true })...))
 		for sample := range uint64(sampleCount) {
 			require.NoError(t, withReader(h.directory, h.repo, pinCount, func(r *reader) error {
-				snapshot := model.Snapshot{Repo: h.repo, Seq: pinCount - sample*pinCount/sampleCount}
-				chosen, err := r.chooseVersion(snapshot.Seq)
+				layerID := model.LayerID{Repo: h.repo, Seq: pinCount - sample*pinCount/sampleCount}
+				chosen, err := r.chooseVersion(layerID.Seq)
 				require.NoError(t, err)
 				loaded, err := r.readLayer(nil, chosen)
-				require.Equal(t, h.layers[snapshot.Seq].Packs, loaded.Packs)
+				require.Equal(t, h.layers[layerID.Seq].Packs, loaded.Packs)
 				meanCount += float64(r.pages.GetReadCount()) / sampleCount
 				return err
 			}))

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 	"gitfleet/internal/worker/repodb/sqlitefile"
@@ -16,16 +16,16 @@ import (
 // reached that. The database must have reached requiredSeq. A version that has been
 // pruned gives status.Unavailable, since the caller can retry with a newer one.
 // account, which may be nil, is charged for the layer.
-func Load(account *quota.Account, dataDirectory string, snapshot model.Snapshot, requiredSeq uint64) (loaded *layer.Layer, err error) {
-	err = withReader(dataDirectory, snapshot.Repo, requiredSeq, func(r *reader) error {
-		chosen, err := r.chooseVersion(snapshot.Seq)
+func Load(account *budget.Account, dataDirectory string, layerID model.LayerID, requiredSeq uint64) (loaded *layer.Layer, err error) {
+	err = withReader(dataDirectory, layerID.Repo, requiredSeq, func(r *reader) error {
+		chosen, err := r.chooseVersion(layerID.Seq)
 		if err != nil {
 			return err
 		}
 		if loaded, err = r.readLayer(account, chosen); err != nil {
 			return err
 		}
-		effects, err := r.decodeJournalEffects(snapshot.Seq)
+		effects, err := r.decodeJournalEffects(layerID.Seq)
 		if err != nil {
 			return err
 		}
@@ -37,11 +37,11 @@ func Load(account *quota.Account, dataDirectory string, snapshot model.Snapshot,
 	return loaded, err
 }
 
-func (r *reader) readLayer(account *quota.Account, chosen version) (_ *layer.Layer, err error) {
+func (r *reader) readLayer(account *budget.Account, chosen version) (_ *layer.Layer, err error) {
 	// A row has at least one name or pack. The estimate refuses most large layers before the scan.
 	const minRowBytes = layer.EntryBytes + 32
-	if account.IsLimited() && chosen.RowCount*minRowBytes > quota.MaxLayerBytes {
-		return nil, quota.ErrOverLimit
+	if account.IsLimited() && chosen.RowCount*minRowBytes > budget.MaxLayerBytes {
+		return nil, budget.ErrOverLimit
 	}
 	if err := account.Charge(chosen.RowCount * layer.EntryBytes); err != nil {
 		return nil, err
@@ -65,7 +65,7 @@ func isRowVisible(row *sqlitefile.Row, seq int64) bool {
 }
 
 // readPacks returns the packs that are visible in chosen, sorted by ordinal.
-func (r *reader) readPacks(account *quota.Account, chosen version) (packs []*layer.Pack, err error) {
+func (r *reader) readPacks(account *budget.Account, chosen version) (packs []*layer.Pack, err error) {
 	err = r.scanVisiblePacks(chosen, func(row *sqlitefile.Row) error {
 		if err := account.Charge(2 * row.GetSize()); err != nil { // Load copies the record.
 			return err
@@ -78,7 +78,7 @@ func (r *reader) readPacks(account *quota.Account, chosen version) (packs []*lay
 }
 
 // readRefs returns the entries that are visible at seq, sorted by name.
-func (r *reader) readRefs(account *quota.Account, seq int64, expectedCount int) ([]layer.RefEntry, error) {
+func (r *reader) readRefs(account *budget.Account, seq int64, expectedCount int) ([]layer.RefEntry, error) {
 	entries := make([]layer.RefEntry, 0, expectedCount)
 	var entry layer.RefEntry
 	// Of the rows of one name, only the last that was added by seq can be visible.

@@ -40,7 +40,7 @@ func TestCheckpoint_replacesEffectsOfDroppedHistory(t *testing.T) {
 			require.NoError(t, h.checkpoint(keptSeq+1, keptSeq+1))
 			require.NoError(t, Verify(h.directory, expected))
 			require.NoError(t, h.checkpoint(keptSeq+2, lastSeq))
-			require.NoError(t, Verify(h.directory, model.Snapshot{Repo: h.repo, Seq: lastSeq}))
+			require.NoError(t, Verify(h.directory, model.LayerID{Repo: h.repo, Seq: lastSeq}))
 			for seq := uint64(lastSeq - housekeeping.RecentVersionCount + 1); seq <= lastSeq; seq++ {
 				require.NoError(t, h.compareVersion(seq))
 			}

@@ -13,12 +13,12 @@ import (
 
 // Verify reads the whole database. It fails with status.Corrupt unless that is intact
 // and has reached snapshot.Seq. If snapshot.EffectID is set, the database must also retain that version.
-func Verify(dataDirectory string, snapshot model.Snapshot) error {
-	return withReader(dataDirectory, snapshot.Repo, snapshot.Seq, func(r *reader) error {
-		if err := r.verifyTables(snapshot.Repo); err != nil {
+func Verify(dataDirectory string, layerID model.LayerID) error {
+	return withReader(dataDirectory, layerID.Repo, layerID.Seq, func(r *reader) error {
+		if err := r.verifyTables(layerID.Repo); err != nil {
 			return err
 		}
-		if err := cmp.Or(r.verifyChunks(), r.verifyJournal(), r.verifyEffectID(snapshot)); err != nil {
+		if err := cmp.Or(r.verifyChunks(), r.verifyJournal(), r.verifyEffectID(layerID)); err != nil {
 			return err
 		}
 		oldestCursor, err := r.findOldestCursor(r.getTableSeq())
@@ -136,8 +136,8 @@ func (r *reader) verifyRefRows(visit func(*sqlitefile.Row)) error {
 
 // CheckVersions fails unless the database has snapshot and each of pinnedSeqs that it has reached.
 // A missing pinned version gives status.Corrupt. It reads no refs or packs.
-func CheckVersions(dataDirectory string, snapshot model.Snapshot, pinnedSeqs []uint64) error {
-	return withReader(dataDirectory, snapshot.Repo, snapshot.Seq, func(r *reader) error {
+func CheckVersions(dataDirectory string, layerID model.LayerID, pinnedSeqs []uint64) error {
+	return withReader(dataDirectory, layerID.Repo, layerID.Seq, func(r *reader) error {
 		storedSeqs, err := r.listVersionSeqs()
 		if err != nil {
 			return err
@@ -147,7 +147,7 @@ func CheckVersions(dataDirectory string, snapshot model.Snapshot, pinnedSeqs []u
 				return status.Errorf(status.Corrupt, "the pinned seq %d is missing", seq)
 			}
 		}
-		return r.verifyEffectID(snapshot)
+		return r.verifyEffectID(layerID)
 	})
 }
 
@@ -161,31 +161,31 @@ func (r *reader) verifyJournal() error {
 	return err
 }
 
-func (r *reader) verifyEffectID(snapshot model.Snapshot) error {
-	if snapshot.EffectID == 0 {
+func (r *reader) verifyEffectID(layerID model.LayerID) error {
+	if layerID.EffectID == 0 {
 		return nil
 	}
-	id, err := r.findEffectID(snapshot.Seq)
-	if err == nil && id != snapshot.EffectID {
-		return status.Errorf(status.Corrupt, "seq %d has effect id %x, expected %x", snapshot.Seq, id, snapshot.EffectID)
+	id, err := r.findEffectID(layerID.Seq)
+	if err == nil && id != layerID.EffectID {
+		return status.Errorf(status.Corrupt, "seq %d has effect id %x, expected %x", layerID.Seq, id, layerID.EffectID)
 	}
 	return err
 }
 
 // CheckStoredSeq fails unless the database has reached snapshot.Seq. It usually reads only the header and the end of the file.
-func CheckStoredSeq(dataDirectory string, snapshot model.Snapshot) error {
-	if seq, isValid := readTrailerSeq(dataDirectory, snapshot.Repo); isValid && seq >= snapshot.Seq {
+func CheckStoredSeq(dataDirectory string, layerID model.LayerID) error {
+	if seq, isValid := readTrailerSeq(dataDirectory, layerID.Repo); isValid && seq >= layerID.Seq {
 		return nil
 	}
-	return withReader(dataDirectory, snapshot.Repo, snapshot.Seq, func(*reader) error { return nil })
+	return withReader(dataDirectory, layerID.Repo, layerID.Seq, func(*reader) error { return nil })
 }
 
 // IsAhead reports whether the database has an effect after snapshot.Seq.
-func IsAhead(dataDirectory string, snapshot model.Snapshot) bool {
-	if seq, isValid := readTrailerSeq(dataDirectory, snapshot.Repo); isValid {
-		return seq > snapshot.Seq
+func IsAhead(dataDirectory string, layerID model.LayerID) bool {
+	if seq, isValid := readTrailerSeq(dataDirectory, layerID.Repo); isValid {
+		return seq > layerID.Seq
 	}
-	return CheckStoredSeq(dataDirectory, model.Snapshot{Repo: snapshot.Repo, Seq: snapshot.Seq + 1}) == nil
+	return CheckStoredSeq(dataDirectory, model.LayerID{Repo: layerID.Repo, Seq: layerID.Seq + 1}) == nil
 }
 
 func readTrailerSeq(dataDirectory string, repo model.RepoID) (seq uint64, isValid bool) {

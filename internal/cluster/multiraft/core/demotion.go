@@ -36,7 +36,7 @@ func (r *Replica) demoteLostVoter() {
 func (r *Replica) querySilentVoters() {
 	n := r.node
 	for _, silent := range r.dispatched.Voters {
-		if r.hearsVoter(silent) {
+		if r.isVoterReachable(silent) {
 			continue
 		}
 		for _, other := range r.dispatched.Voters {
@@ -47,8 +47,8 @@ func (r *Replica) querySilentVoters() {
 	}
 }
 
-// hearsVoter reports whether voter is live and, if this replica leads, supports it.
-func (r *Replica) hearsVoter(voter model.NodeID) bool {
+// isVoterReachable reports whether voter is live and, if this replica leads, supports it.
+func (r *Replica) isVoterReachable(voter model.NodeID) bool {
 	if r.leadership != nil {
 		if f := r.findFollower(voter); f != nil && r.node.now-f.lastHeardTick >= peerTimeoutTicks {
 			return false

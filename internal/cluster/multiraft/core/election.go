@@ -131,8 +131,8 @@ func (r *Replica) observeOwnVote(response *raftpb.Message) {
 	}
 }
 
-// admitElectionMessage reports whether Raft may see message.
-func (r *Replica) admitElectionMessage(message *raftpb.Message) bool {
+// acceptElectionMessage reports whether Raft may see message.
+func (r *Replica) acceptElectionMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		fence := r.election.fence

@@ -28,38 +28,38 @@ func (r *Replica) Recreate(voters []model.NodeID, lostEpoch model.RecoveryEpoch)
 	r.beginEpoch()
 	r.writeBootstrapEntry(r.log.term, voters)
 	r.loadState(Position{})
-	r.startRecovery()
-	r.recovery.isRecreated = true
+	r.startRejoin()
+	r.rejoin.isRecreated = true
 }
 
-// admitEpoch reports whether Raft may see a message of term. A later epoch can mean that a forced recovery has dropped a majority
+// acceptEpoch reports whether Raft may see a message of term. A later epoch can mean that a forced recovery has dropped a majority
 // of this replica's voters, which would then elect a leader above that epoch. So a replica takes an epoch only from reports.
-func (r *Replica) admitEpoch(from model.NodeID, term uint64) bool {
+func (r *Replica) acceptEpoch(from model.NodeID, term uint64) bool {
 	if model.GetRecoveryEpoch(term) <= model.GetRecoveryEpoch(r.log.term) {
 		return true
 	}
 	if r.processReady(); r.raft == nil {
 		return false // The state has been discarded.
 	}
-	r.restartRecovery()
-	r.recovery.contacts, r.recovery.laterEpochPeer = []model.NodeID{from}, from
+	r.restartRejoin()
+	r.rejoin.contacts, r.rejoin.laterEpochPeer = []model.NodeID{from}, from
 	r.requestReports(false)
 	return false
 }
 
-func (r *Replica) restartRecovery() {
-	previous := r.recovery
-	r.startRecovery()
+func (r *Replica) restartRejoin() {
+	previous := r.rejoin
+	r.startRejoin()
 	if previous != nil {
-		r.recovery.isForced, r.recovery.exempted, r.recovery.reports = previous.isForced, previous.exempted, previous.reports
-		r.recovery.survivors = previous.survivors
+		r.rejoin.isForced, r.rejoin.exempted, r.rejoin.reports = previous.isForced, previous.exempted, previous.reports
+		r.rejoin.survivors = previous.survivors
 	}
 }
 
-// canJoinEpoch reports whether a replica that admitEpoch has stopped may proceed without the missing reports.
+// canJoinEpoch reports whether a replica that acceptEpoch has stopped may proceed without the missing reports.
 // It was admitted before, so it only needs to learn from a voter what the later epoch has committed.
 func (r *Replica) canJoinEpoch(newest report) bool {
-	peer := r.recovery.laterEpochPeer
+	peer := r.rejoin.laterEpochPeer
 	return r.hasReported(peer) && slices.Contains(newest.voters, peer)
 }
 
@@ -75,9 +75,9 @@ func (r *Replica) storeLaterEpochCommit(received report) {
 	tombstone.term = max(tombstone.term, received.committed.term)
 	r.node.tombstones[r.shard] = tombstone
 	r.node.writeTombstone(r.shard)
-	r.setFloor(r.recovery.floor)
+	r.setFloor(r.rejoin.floor)
 	// Recreate chose its epoch without reports, and the operator has given up every earlier history.
-	r.recovery.isForced = r.recovery.isForced || r.recovery.isRecreated
+	r.rejoin.isForced = r.rejoin.isForced || r.rejoin.isRecreated
 }
 
 // isExcludedByLaterEpoch reports whether the log lacks an entry that a recovery epoch has committed without this replica as a voter.
@@ -114,6 +114,6 @@ func (r *Replica) discardDroppedHistory(request *raftpb.Message) bool {
 func (r *Replica) isAwaitingLaterEpoch(newest report) bool {
 	isMissing := func(node model.NodeID) bool { return node != 0 && !r.hasReported(node) }
 	hasUnexplainedEpoch := model.GetRecoveryEpoch(r.getHighestReportedTerm()) > model.GetRecoveryEpoch(newest.committed.term)
-	return r.node.now-r.recovery.startTick < peerTimeoutTicks && (isMissing(r.recovery.laterEpochPeer) ||
+	return r.node.now-r.rejoin.startTick < peerTimeoutTicks && (isMissing(r.rejoin.laterEpochPeer) ||
 		hasUnexplainedEpoch && slices.ContainsFunc(r.log.getMembership(r.log.getLast().index).learners, isMissing))
 }

@@ -292,7 +292,7 @@ func TestRecreate_exceedsAnEpochThatAnEmptyVoterHasStored(t *testing.T) {
 	g.blockLinks(lost, creator, empty)
 	empty.restartWithDisk(testDisk{})
 	lostEpoch := model.RecoveryEpoch(2 * recreationEpochMargin)
-	empty.handleReport(lost.id, report{nonce: empty.recovery.request.nonce, committed: entryID{9, lostEpoch.GetFirstTerm()}, voters: []model.NodeID{lost.id}})
+	empty.handleReport(lost.id, report{nonce: empty.rejoin.request.nonce, committed: entryID{9, lostEpoch.GetFirstTerm()}, voters: []model.NodeID{lost.id}})
 	creator.restartWithDisk(testDisk{})
 	creator.Recreate([]model.NodeID{creator.id, empty.id}, 0)
 	g.electLeader(creator, empty)

@@ -99,7 +99,7 @@ func (g *testGroup) addLearner() *testNode {
 	learner.startProcess(nil)
 	g.nodes[0].changeRole(AddLearner, learner).requireSuccess()
 	g.runUntil(func() bool {
-		return slices.Contains(g.nodes[0].GetStatus().CaughtUp, learner.id) && learner.recovery == nil
+		return slices.Contains(g.nodes[0].GetStatus().CaughtUp, learner.id) && learner.rejoin == nil
 	})
 	return learner
 }

@@ -63,7 +63,7 @@ func (n *Node) creditOmittedHeartbeats() {
 // needsEveryTick is false if the replica only waits for heartbeats, and its leader's arrive on time.
 func (r *Replica) needsEveryTick() bool {
 	switch l := r.leadership; {
-	case r.leader == 0 || r.recovery != nil:
+	case r.leader == 0 || r.rejoin != nil:
 		return true
 	case l != nil:
 		return len(l.reads) > 0 || l.transferee != 0

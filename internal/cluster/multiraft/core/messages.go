@@ -38,16 +38,16 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 	if r != nil && kind != messageRaft {
 		r.processReady()
 	}
-	isDeliverable := func() bool { return d.err == nil && r != nil && r.admitTraffic(from.id) }
+	isDeliverable := func() bool { return d.err == nil && r != nil && r.acceptTraffic(from.id) }
 	switch kind {
 	case messageRaft:
-		if message := d.readRaftMessage(from.id, n.config.Self); isDeliverable() && r.admitEpoch(from.id, message.GetTerm()) {
+		if message := d.readRaftMessage(from.id, n.config.Self); isDeliverable() && r.acceptEpoch(from.id, message.GetTerm()) {
 			r.handleRaftMessage(message)
 		}
 	case messageHeartbeat:
 		n.handleHeartbeat(from, uint64(shard), d.readBool(), d.readBool())
 	case messageClaim:
-		if term, commit := d.readInteger(), d.readInteger(); isDeliverable() && r.admitEpoch(from.id, term) {
+		if term, commit := d.readInteger(), d.readInteger(); isDeliverable() && r.acceptEpoch(from.id, term) {
 			r.handleClaim(from, term, commit)
 		}
 	case messageSupport:
@@ -72,7 +72,7 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 			r.handleReport(from.id, received)
 		}
 	case messageSnapshotOffer:
-		if offer := (snapshotOffer{from.id, d.readInteger(), d.readEntryID()}); isDeliverable() && r.admitEpoch(from.id, offer.term) {
+		if offer := (snapshotOffer{from.id, d.readInteger(), d.readEntryID()}); isDeliverable() && r.acceptEpoch(from.id, offer.term) {
 			r.handleSnapshotOffer(offer)
 		}
 	case messageLivenessQuery:

@@ -80,7 +80,7 @@ func (n *Node) OpenReplica(shard model.ShardID, application Application, checkpo
 		r.writeBootstrapEntry(1, bootstrapVoters)
 	}
 	r.loadState(checkpoint)
-	r.startRecovery()
+	r.startRejoin()
 	return r
 }
 
@@ -124,7 +124,7 @@ func (n *Node) Tick() {
 		n.lastSlowSyncTick = n.now
 	}
 	for _, r := range n.replicas {
-		r.tickRecovery()
+		r.tickRejoin()
 		r.tickLeadership()
 	}
 	n.advanceReplicas()

@@ -67,7 +67,7 @@ func TestRecovery_ignoresReportsToAnotherRequest(t *testing.T) {
 	g.blockLinks(stale, holder)
 	g.runUntil(func() bool { return stale.hasReported(lagging.id) }, stale)
 	outdated := lagging.node.buildReport(testShard)
-	outdated.nonce, outdated.isConfirmed = stale.recovery.request.nonce+2, true
+	outdated.nonce, outdated.isConfirmed = stale.rejoin.request.nonce+2, true
 	stale.handleReport(holder.id, outdated)
 	require.True(t, stale.isAwaitingReports())
 }
@@ -107,7 +107,7 @@ func TestEntryID_isBefore_comparesTermsBeforeIndexes(t *testing.T) {
 	for index, id := range ascending {
 		for otherIndex, other := range ascending {
 			require.Equal(t, index < otherIndex, id.isBefore(other), "%v and %v", id, other)
-			recovering := Replica{recovery: &recovery{floor: other}}
+			recovering := Replica{rejoin: &rejoin{floor: other}}
 			require.Equal(t, index >= otherIndex, recovering.canVoteFor(id), "log %v and floor %v", id, other)
 		}
 	}
@@ -207,7 +207,7 @@ func TestRecovery_fencesTheElectionOfAFormerVoter(t *testing.T) {
 
 func TestRecovery_countsDestroyedLogsIfTheyMayHaveCommittedAnEntry(t *testing.T) {
 	short, long := entryID{5, 1}, entryID{9, 1}
-	r := &Replica{recovery: &recovery{reports: map[model.NodeID]report{2: {last: long, isTombstone: true}, 3: {last: short}, 4: {last: short}}}}
+	r := &Replica{rejoin: &rejoin{reports: map[model.NodeID]report{2: {last: long, isTombstone: true}, 3: {last: short}, 4: {last: short}}}}
 	require.Equal(t, long, r.computeFloor([]model.NodeID{1, 2, 3}))
 	require.Equal(t, short, r.computeFloor([]model.NodeID{1, 2, 3, 4}))
 }

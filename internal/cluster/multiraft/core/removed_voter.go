@@ -30,22 +30,22 @@ func (r *Replica) ExemptVoter(node model.NodeID) {
 		return
 	}
 	voters := r.dispatched.Voters
-	if r.recovery != nil {
-		voters = r.recovery.request.voters
+	if r.rejoin != nil {
+		voters = r.rejoin.request.voters
 	}
 	if !r.isAwaitingReports() && len(voters) == minVoterCount && slices.Contains(voters, node) && slices.Contains(voters, r.node.config.Self) {
-		r.startRecovery() // No election can succeed, so node has to be replaced.
+		r.startRejoin() // No election can succeed, so node has to be replaced.
 	}
-	if r.recovery == nil {
+	if r.rejoin == nil {
 		return
 	}
-	if !slices.Contains(r.recovery.exempted, node) {
-		r.recovery.exempted = append(r.recovery.exempted, node)
+	if !slices.Contains(r.rejoin.exempted, node) {
+		r.rejoin.exempted = append(r.rejoin.exempted, node)
 	}
 	// A report from before the loss must not set a floor that only the lost disk reaches.
-	if received, found := r.recovery.reports[node]; found {
+	if received, found := r.rejoin.reports[node]; found {
 		received.last, received.latestIndex, received.nonce = received.committed, 0, 0
-		r.recovery.reports[node] = received
+		r.rejoin.reports[node] = received
 		r.evaluateReports()
 	}
 }
@@ -55,17 +55,17 @@ func (r *Replica) ExemptVoter(node model.NodeID) {
 func (r *Replica) proceedWithout(exempted model.NodeID, newest report, floor entryID) {
 	self := r.node.config.Self
 	isEmpty := func(node model.NodeID) bool {
-		return node == self && r.log.getLast().index == 0 || node != self && node != exempted && r.recovery.reports[node].last.index == 0
+		return node == self && r.log.getLast().index == 0 || node != self && node != exempted && r.rejoin.reports[node].last.index == 0
 	}
 	switch {
-	case r.recovery.isAdmitted:
-		r.admitReplica(floor)
+	case r.rejoin.isAdmitted:
+		r.allowParticipation(floor)
 	case !slices.Contains(newest.voters, self) || slices.ContainsFunc(newest.voters, isEmpty) || r.snapshot.isInstalling || !r.log.isDurable():
 	case len(newest.voters) > minVoterCount || !slices.Contains(newest.voters, exempted):
 		r.node.config.Logger.Warn("proceeding without the report of a removed node", "shard", r.shard, "peer", exempted)
 		r.adoptCommit(newest.committed)
 		r.beginEpoch()
-		r.admitReplica(floor)
+		r.allowParticipation(floor)
 	case r.log.hasEntry(newest.committed):
 		r.replaceLastPeer(exempted, newest)
 	}
@@ -84,7 +84,7 @@ func (r *Replica) replaceLastPeer(exempted model.NodeID, newest report) {
 	}
 	var successor model.NodeID
 	for _, node := range current.learners {
-		if r.hasReported(node) && (successor == 0 || r.recovery.reports[successor].last.isBefore(r.recovery.reports[node].last)) {
+		if r.hasReported(node) && (successor == 0 || r.rejoin.reports[successor].last.isBefore(r.rejoin.reports[node].last)) {
 			successor = node
 		}
 	}
@@ -96,11 +96,11 @@ func (r *Replica) replaceLastPeer(exempted model.NodeID, newest report) {
 	current = current.applyChange(Promote, successor)
 	r.writeCommittedChange(r.log.term, Promote, successor, current)
 	r.writeCommittedChange(r.log.term, AddLearner, exempted, current.applyChange(AddLearner, exempted))
-	r.recovery.rewriteOffset = r.log.writtenOffset
+	r.rejoin.rewriteOffset = r.log.writtenOffset
 }
 
 // isRewriting reports whether the entries before rewriteOffset could still be lost in a crash. Until
 // then the replica neither applies nor reports them.
 func (r *Replica) isRewriting() bool {
-	return r.recovery != nil && r.recovery.rewriteOffset > r.node.log.syncedOffset
+	return r.rejoin != nil && r.rejoin.rewriteOffset > r.node.log.syncedOffset
 }

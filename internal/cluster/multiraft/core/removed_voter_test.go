@@ -61,7 +61,7 @@ func TestExemptVoter_givesTheVoteOfTheLastPeerToALearnerInANewEpoch(t *testing.T
 func TestExemptVoter_isIgnoredWhileTheVoterIsHeard(t *testing.T) {
 	g, heard, restarted, _ := startThreeVoters(t)
 	g.blockLinks(heard, g.nodes...)
-	restarted.startRecovery()
+	restarted.startRejoin()
 	restarted.ExemptVoter(heard.id)
 	g.runTicks(longTicks)
 	require.True(t, restarted.isAwaitingReports())
@@ -76,7 +76,7 @@ func TestExemptVoter_dropsAFloorThatOnlyTheRemovedVoterReaches(t *testing.T) {
 	g.blockLinks(removed, survivor)
 	restarted.restartWithDisk(restarted.copyDisk())
 	g.runUntil(func() bool { return !restarted.isAwaitingReports() }, restarted)
-	require.Equal(t, removed.log.getLast(), restarted.recovery.floor)
+	require.Equal(t, removed.log.getLast(), restarted.rejoin.floor)
 	g.blockLinks(removed, restarted)
 	g.exemptVoter(removed, restarted, survivor)
 	require.NotZero(t, restarted.getServingTerm()+survivor.getServingTerm())

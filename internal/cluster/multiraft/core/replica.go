@@ -46,7 +46,7 @@ type Replica struct {
 	leadership       *leadership
 	transferDeadline uint64
 	election         electionState
-	recovery         *recovery
+	rejoin           *rejoin
 	checkpoint       checkpointState
 	snapshot         snapshotState
 }
@@ -72,7 +72,7 @@ type Status struct {
 func (r *Replica) GetStatus() Status {
 	r.processReady()
 	current := Status{Leader: r.leader, Term: r.log.term, Applied: r.applied, Voters: r.dispatched.Voters,
-		Learners: r.dispatched.Learners, Recovering: r.recovery != nil || r.snapshot.isRunning}
+		Learners: r.dispatched.Learners, Recovering: r.rejoin != nil || r.snapshot.isRunning}
 	current.IsVoter = r.isVoter() && !r.isExcludedByLaterEpoch() && slices.Contains(r.getLatestVoters(), r.node.config.Self)
 	if r.leadership != nil {
 		r.visitFollowers(func(f *follower, progress tracker.Progress) {
@@ -112,13 +112,13 @@ func (r *Replica) DiscardState(cause error) {
 	r.snapshot.minimumIndex = r.dispatched.Index
 	r.log.writeReset(entryID{})
 	r.loadState(Position{})
-	r.startRecovery()
+	r.startRejoin()
 }
 
 func (r *Replica) close() {
 	r.processReady()
 	r.stopRaft()
-	r.isClosed, r.recovery = true, nil
+	r.isClosed, r.rejoin = true, nil
 	r.failCheckpointWaiters(r.newClosedError())
 }
 
@@ -164,11 +164,11 @@ func (r *Replica) stepRaft(message *raftpb.Message) {
 	r.markStepped()
 }
 
-// admitTraffic reports whether the replica takes part in Raft. One that waits for reports
+// acceptTraffic reports whether the replica takes part in Raft. One that waits for reports
 // remembers from as a node to ask.
-func (r *Replica) admitTraffic(from model.NodeID) bool {
-	if r.isAwaitingReports() && !slices.Contains(r.recovery.contacts, from) {
-		r.recovery.contacts = append(r.recovery.contacts, from)
+func (r *Replica) acceptTraffic(from model.NodeID) bool {
+	if r.isAwaitingReports() && !slices.Contains(r.rejoin.contacts, from) {
+		r.rejoin.contacts = append(r.rejoin.contacts, from)
 	}
 	return r.raft != nil
 }
@@ -194,7 +194,7 @@ func (r *Replica) handleRaftMessage(message *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		r.needsEmptyAppends = true
 	default:
-		if r.processReady(); r.raft == nil || !r.admitElectionMessage(message) {
+		if r.processReady(); r.raft == nil || !r.acceptElectionMessage(message) {
 			return
 		}
 	}

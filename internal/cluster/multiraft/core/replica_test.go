@@ -10,7 +10,7 @@ import (
 
 func TestReplica_staysOutOfRaftWhileItAwaitsReportsInstallsOrIsClosed(t *testing.T) {
 	for name, silence := range map[string]func(*testNode){
-		"awaits reports": func(n *testNode) { n.startRecovery() },
+		"awaits reports": func(n *testNode) { n.startRejoin() },
 		"installs":       func(n *testNode) { n.ReportFetch(Position{Index: 100}, nil) },
 		"closed":         func(n *testNode) { n.close() },
 	} {

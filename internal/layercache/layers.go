@@ -1,4 +1,4 @@
-package snapshot
+package layercache
 
 import (
 	"context"
@@ -36,12 +36,12 @@ func countSentBytes(role string, handle layerHandler) layerHandler {
 
 // fetchLayer tries this node's replica or else the cache peer, and then the other replicas.
 // Any replica that has reached snapshot may answer.
-func (s *layerSources) fetchLayer(ctx context.Context, snapshot model.Snapshot, base *layer.Layer) (*layer.Layer, error) {
-	self, replicas := s.config.Network.Self(), s.config.Directory.GetReplicas(snapshot.Repo.Shard())
+func (s *layerSources) fetchLayer(ctx context.Context, layerID model.LayerID, base *layer.Layer) (*layer.Layer, error) {
+	self, replicas := s.config.Network.Self(), s.config.Directory.GetReplicas(layerID.Repo.Shard())
 	var sources []model.NodeID
 	if slices.Contains(replicas, self) {
 		sources = append(sources, self)
-	} else if peer := s.config.Chunks.ChoosePeer(replicas, snapshot.Repo[:]); peer != self {
+	} else if peer := s.config.Chunks.ChoosePeer(replicas, layerID.Repo[:]); peer != self {
 		sources = append(sources, peer)
 	}
 	// The preferred leader, which also takes the pins and the pushes, comes last.
@@ -52,26 +52,26 @@ func (s *layerSources) fetchLayer(ctx context.Context, snapshot model.Snapshot, 
 	}
 	read := func(ctx context.Context, source model.NodeID) (*layer.Layer, error) {
 		if source == self {
-			return s.exports.getLayer(ctx, snapshot)
+			return s.exports.getLayer(ctx, layerID)
 		}
 		if slices.Contains(replicas, source) {
-			return s.requestLayer(ctx, exportLayerMethod, source, snapshot, base)
+			return s.requestLayer(ctx, exportLayerMethod, source, layerID, base)
 		}
 		// The rest of the timeout is left for the replicas.
 		ctx, cancel := context.WithTimeout(ctx, layerLoadTimeout/2)
 		defer cancel()
-		return s.requestLayer(ctx, getCachedLayerMethod, source, snapshot, base)
+		return s.requestLayer(ctx, getCachedLayerMethod, source, layerID, base)
 	}
 	isLost := func(err error) bool { return status.GetCode(err) == status.SnapshotLost }
 	fetched, err := health.HedgedRead[*layer.Layer]{Network: s.config.Network, Sources: sources, Read: read, IsFinal: isLost}.Run(ctx)
 	if err != nil && !isLost(err) {
-		return nil, status.Errorf(status.Unavailable, "no replica supplied snapshot %d of repository %s: %v", snapshot.Seq, snapshot.Repo, err)
+		return nil, status.Errorf(status.Unavailable, "no replica supplied snapshot %d of repository %s: %v", layerID.Seq, layerID.Repo, err)
 	}
 	return fetched, err
 }
 
-func (s *layerSources) requestLayer(ctx context.Context, method layerMethod, node model.NodeID, snapshot model.Snapshot, base *layer.Layer) (*layer.Layer, error) {
-	request := &actorapi.LayerRequest{Snapshot: snapshot, Base: base.GetSnapshot(snapshot.Repo)}
+func (s *layerSources) requestLayer(ctx context.Context, method layerMethod, node model.NodeID, layerID model.LayerID, base *layer.Layer) (*layer.Layer, error) {
+	request := &actorapi.LayerRequest{LayerID: layerID, Base: base.GetSnapshot(layerID.Repo)}
 	delta, err := method.Call(ctx, s.config.Network.Peer(node), request)
 	if err != nil {
 		return nil, err

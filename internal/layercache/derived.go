@@ -1,4 +1,4 @@
-package snapshot
+package layercache
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 	"gitfleet/internal/cluster/health"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkcache"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker"
 	"gitfleet/internal/worker/actorapi"
@@ -48,7 +48,7 @@ func getIdleTimeout(entry otter.Entry[derivedKey, *actorapi.DeriveResponse]) tim
 
 func newDerivedCaches() derivedCaches {
 	options := otter.Options[derivedKey, *actorapi.DeriveResponse]{
-		MaximumWeight:    uint64(quota.DerivedCache.GetBytes()),
+		MaximumWeight:    uint64(budget.DerivedCache.GetBytes()),
 		ExpiryCalculator: otter.ExpiryAccessingFunc(getIdleTimeout),
 		Weigher:          func(_ derivedKey, response *actorapi.DeriveResponse) uint32 { return uint32(256 + response.Msgsize()) },
 	}

@@ -19,7 +19,7 @@ import (
 // Recovery ends when its own log reaches the floor. A replica that is not a voter has no promise
 // that still counts, so the word of a confirmed leader is enough for it; that lets a learner join
 // while a voter is down.
-type recovery struct {
+type rejoin struct {
 	// request has been sent since startTick. It is replaced whenever newer voters become known.
 	request   reportRequest
 	startTick uint64
@@ -43,43 +43,43 @@ type recovery struct {
 	rewriteOffset uint64
 }
 
-func (r *Replica) startRecovery() {
+func (r *Replica) startRejoin() {
 	r.stopRaft()
-	r.recovery = &recovery{reports: map[model.NodeID]report{}}
+	r.rejoin = &rejoin{reports: map[model.NodeID]report{}}
 	r.renewRequest()
 }
 
 func (r *Replica) renewRequest() {
 	newest, _ := r.findVoters()
-	r.recovery.request = reportRequest{r.node.random.Uint64() | 1, newest.committed, newest.voters}
-	r.recovery.startTick = r.node.now
+	r.rejoin.request = reportRequest{r.node.random.Uint64() | 1, newest.committed, newest.voters}
+	r.rejoin.startTick = r.node.now
 	r.requestReports(true)
 }
 
 func (r *Replica) hasReported(node model.NodeID) bool {
-	return node == r.node.config.Self || r.recovery.reports[node].nonce == r.recovery.request.nonce
+	return node == r.node.config.Self || r.rejoin.reports[node].nonce == r.rejoin.request.nonce
 }
 
-func (r *Replica) isAwaitingReports() bool { return r.recovery != nil && !r.recovery.isAdmitted }
+func (r *Replica) isAwaitingReports() bool { return r.rejoin != nil && !r.rejoin.isAdmitted }
 
 // canVoteFor reports whether a log that ends at last holds whatever this replica may have lost.
 func (r *Replica) canVoteFor(last entryID) bool {
-	return r.recovery == nil || !last.isBefore(r.recovery.floor)
+	return r.rejoin == nil || !last.isBefore(r.rejoin.floor)
 }
 
-func (r *Replica) tickRecovery() {
+func (r *Replica) tickRejoin() {
 	if r.isAwaitingReports() && !r.isRewriting() {
 		r.evaluateReports()
 		r.applyStoredCommits()
 	}
 	switch {
-	case r.recovery == nil:
-	case r.recovery.isAdmitted && r.canVoteFor(r.log.getLast()):
-		r.recovery = nil
+	case r.rejoin == nil:
+	case r.rejoin.isAdmitted && r.canVoteFor(r.log.getLast()):
+		r.rejoin = nil
 	case r.leader == 0:
 		// Reports are refreshed after admission too: the floor may be an entry that its only
 		// holder has since lost, in which case no candidate could reach it.
-		isStarting := r.node.now-r.recovery.startTick < peerTimeoutTicks
+		isStarting := r.node.now-r.rejoin.startTick < peerTimeoutTicks
 		if isDue := r.node.now%HeartbeatTicks == 0; isDue || isStarting {
 			r.requestReports(isDue)
 		}
@@ -90,7 +90,7 @@ func (r *Replica) tickRecovery() {
 // Forks in other shards can then read the immutable layers that they inherit from it. The Raft node gets no
 // message and no tick, so its only output is those entries.
 func (r *Replica) applyStoredCommits() {
-	if !r.isAwaitingReports() || r.node.now-r.recovery.startTick < peerTimeoutTicks || r.snapshot.isInstalling ||
+	if !r.isAwaitingReports() || r.node.now-r.rejoin.startTick < peerTimeoutTicks || r.snapshot.isInstalling ||
 		!r.log.isDurable() || r.applied < r.dispatched.Index || r.dispatched.Index >= r.log.commit {
 		return
 	}
@@ -105,12 +105,12 @@ func (r *Replica) requestReports(isRefresh bool) {
 		return
 	}
 	_, required := r.findVoters()
-	nodes := slices.Concat(required, r.getLatestVoters(), r.recovery.contacts, r.recovery.survivors, r.dispatched.Learners, r.node.config.Environment.GetReplicas(r.shard))
+	nodes := slices.Concat(required, r.getLatestVoters(), r.rejoin.contacts, r.rejoin.survivors, r.dispatched.Learners, r.node.config.Environment.GetReplicas(r.shard))
 	slices.Sort(nodes)
 	for _, node := range slices.Compact(nodes) {
 		if node != r.node.config.Self && (isRefresh || !r.hasReported(node)) {
 			p := r.node.addMessage(node, messageReportRequest, r.shard)
-			p.batch = appendReportRequest(p.batch, r.recovery.request)
+			p.batch = appendReportRequest(p.batch, r.rejoin.request)
 		}
 	}
 }
@@ -124,8 +124,8 @@ func (r *Replica) getLatestVoters() []model.NodeID {
 func (r *Replica) findVoters() (newest report, required []model.NodeID) {
 	newest = r.node.buildReport(r.shard)
 	best := newest
-	for _, node := range slices.Sorted(maps.Keys(r.recovery.reports)) {
-		candidate := r.recovery.reports[node]
+	for _, node := range slices.Sorted(maps.Keys(r.rejoin.reports)) {
+		candidate := r.rejoin.reports[node]
 		if newest.committed.isBefore(candidate.committed) {
 			newest = candidate
 		}
@@ -140,13 +140,13 @@ func (r *Replica) findVoters() (newest report, required []model.NodeID) {
 }
 
 func (r *Replica) handleReport(from model.NodeID, received report) {
-	if r.recovery == nil || r.recovery.request.nonce != received.nonce || r.isRewriting() {
+	if r.rejoin == nil || r.rejoin.request.nonce != received.nonce || r.isRewriting() {
 		return
 	}
-	r.recovery.reports[from] = received
+	r.rejoin.reports[from] = received
 	r.storeLaterEpochCommit(received)
 	if received.isConfirmed {
-		r.admitReplica(received.last)
+		r.allowParticipation(received.last)
 	} else {
 		r.evaluateReports()
 	}
@@ -157,13 +157,13 @@ func (r *Replica) handleReport(from model.NodeID, received report) {
 // committed entry alone: that of a learner with a pending promotion (see isQuorumChanging), and
 // destroyed ones, unless they and this replica are a majority.
 func (r *Replica) computeFloor(voters []model.NodeID) (floor entryID) {
-	isDestroyed := func(node model.NodeID) bool { return r.recovery.reports[node].isTombstone }
+	isDestroyed := func(node model.NodeID) bool { return r.rejoin.reports[node].isTombstone }
 	holders := slices.DeleteFunc(slices.Clone(voters), isDestroyed)
 	if destroyedCount := len(voters) - len(holders); destroyedCount+1 > len(voters)/2 {
 		holders = voters
 	}
 	for _, node := range holders {
-		if last := r.recovery.reports[node].last; floor.isBefore(last) {
+		if last := r.rejoin.reports[node].last; floor.isBefore(last) {
 			floor = last
 		}
 	}
@@ -173,22 +173,22 @@ func (r *Replica) computeFloor(voters []model.NodeID) (floor entryID) {
 // evaluateReports admits the replica if every required voter has reported.
 func (r *Replica) evaluateReports() {
 	newest, required := r.findVoters()
-	if r.recovery.request.committed = newest.committed; !slices.Equal(newest.voters, r.recovery.request.voters) {
+	if r.rejoin.request.committed = newest.committed; !slices.Equal(newest.voters, r.rejoin.request.voters) {
 		r.renewRequest()
 	}
 	floor, missing := r.computeFloor(newest.voters), slices.DeleteFunc(slices.Clone(required), r.hasReported)
-	hasLostCommit := r.recovery.isForced && r.isCommitMissingFromVoters(newest, floor)
+	hasLostCommit := r.rejoin.isForced && r.isCommitMissingFromVoters(newest, floor)
 	switch {
 	case len(required) == 0:
 	case r.isAwaitingLaterEpoch(newest):
 	case len(missing) == 0 && !hasLostCommit:
-		r.admitReplica(floor)
+		r.allowParticipation(floor)
 	case r.canJoinEpoch(newest):
-		r.admitReplica(floor)
-	case slices.ContainsFunc(r.recovery.survivors, func(node model.NodeID) bool { return !r.hasReported(node) }):
-	case r.recovery.isForced && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
+		r.allowParticipation(floor)
+	case slices.ContainsFunc(r.rejoin.survivors, func(node model.NodeID) bool { return !r.hasReported(node) }):
+	case r.rejoin.isForced && r.node.now-r.rejoin.startTick >= peerTimeoutTicks:
 		r.proceedByForce(missing, newest, floor, hasLostCommit)
-	case len(missing) == 1 && slices.Contains(r.recovery.exempted, missing[0]) && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
+	case len(missing) == 1 && slices.Contains(r.rejoin.exempted, missing[0]) && r.node.now-r.rejoin.startTick >= peerTimeoutTicks:
 		r.proceedWithout(missing[0], newest, floor)
 	}
 }
@@ -204,23 +204,23 @@ func (r *Replica) setFloor(floor entryID) {
 	if committed := r.node.tombstones[r.shard].committed; r.isExcludedByLaterEpoch() && floor.isBefore(committed) {
 		floor = committed
 	}
-	r.recovery.floor = floor
+	r.rejoin.floor = floor
 }
 
-// admitReplica sets the floor and, the first time, lets the replica take part in Raft.
-func (r *Replica) admitReplica(floor entryID) {
-	if r.setFloor(floor); r.recovery.isAdmitted {
+// allowParticipation sets the floor and, the first time, lets the replica take part in Raft.
+func (r *Replica) allowParticipation(floor entryID) {
+	if r.setFloor(floor); r.rejoin.isAdmitted {
 		return
 	}
-	r.recovery.isAdmitted = true
+	r.rejoin.isAdmitted = true
 	term := r.getHighestReportedTerm()
 	var leader model.NodeID
-	for node, received := range r.recovery.reports {
+	for node, received := range r.rejoin.reports {
 		if received.isLeader && received.term == term {
 			leader = node
 		}
 	}
-	if match := r.recovery.reports[leader].match; match.index > r.log.commit && !r.log.hasEntry(match) {
+	if match := r.rejoin.reports[leader].match; match.index > r.log.commit && !r.log.hasEntry(match) {
 		// match.term is 0 if the leader has truncated that entry. A loss is then possible, but only a shorter log proves it.
 		if match.term != 0 || match.index > r.log.getLast().index {
 			r.node.config.Logger.Warn("disk has lost acknowledged entries", "shard", r.shard,
@@ -230,13 +230,13 @@ func (r *Replica) admitReplica(floor entryID) {
 	}
 	r.restartInTerm(term)
 	if leader != 0 && r.raft != nil {
-		r.handleClaim(r.node.getPeer(leader), r.recovery.reports[leader].term, 0)
+		r.handleClaim(r.node.getPeer(leader), r.rejoin.reports[leader].term, 0)
 	}
 }
 
 func (r *Replica) getHighestReportedTerm() uint64 {
 	term := r.node.buildReport(r.shard).term
-	for _, received := range r.recovery.reports {
+	for _, received := range r.rejoin.reports {
 		term = max(term, received.term)
 	}
 	return term
@@ -251,12 +251,12 @@ func (r *Replica) ForceRecover(survivors ...model.NodeID) {
 			r.ExemptVoter(voter)
 		}
 	}
-	if r.processReady(); r.leader == 0 && !r.isClosed && (!r.isAwaitingReports() || !r.recovery.isForced) {
-		r.startRecovery()
-		r.recovery.isForced = true
+	if r.processReady(); r.leader == 0 && !r.isClosed && (!r.isAwaitingReports() || !r.rejoin.isForced) {
+		r.startRejoin()
+		r.rejoin.isForced = true
 	}
-	if r.recovery != nil && r.recovery.isForced {
-		r.recovery.survivors = survivors
+	if r.rejoin != nil && r.rejoin.isForced {
+		r.rejoin.survivors = survivors
 	}
 }
 
@@ -274,10 +274,10 @@ func (r *Replica) proceedByForce(missing []model.NodeID, newest report, floor en
 		r.beginEpoch()
 	default:
 		// Another survivor rewrites the membership. An epoch of this one could reach the nodes of missing without that change.
-		r.recovery.isForced = false
+		r.rejoin.isForced = false
 		return
 	}
-	r.admitReplica(floor)
+	r.allowParticipation(floor)
 }
 
 func hasMajorityWithout(voters, missing []model.NodeID) bool {
@@ -294,8 +294,8 @@ func (r *Replica) shouldRemoveMissingVoters(missing []model.NodeID, hasLostCommi
 	if last.index == 0 || r.snapshot.isInstalling || !hasLostCommit && hasMajority {
 		return false
 	}
-	for _, node := range slices.Concat(current.voters, current.learners, r.recovery.survivors) {
-		if other := r.recovery.reports[node].last; last.isBefore(other) || other == last && node < self {
+	for _, node := range slices.Concat(current.voters, current.learners, r.rejoin.survivors) {
+		if other := r.rejoin.reports[node].last; last.isBefore(other) || other == last && node < self {
 			return false
 		}
 	}
@@ -315,5 +315,5 @@ func (r *Replica) removeMissingVoters(missing []model.NodeID) {
 		current = current.applyChange(RemoveReplica, node)
 		r.writeCommittedChange(r.log.term, RemoveReplica, node, current)
 	}
-	r.recovery.rewriteOffset = r.log.writtenOffset
+	r.rejoin.rewriteOffset = r.log.writtenOffset
 }

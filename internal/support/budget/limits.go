@@ -1,4 +1,4 @@
-package quota
+package budget
 
 // WorkerBytes is the limit of each worker's cgroup.
 const WorkerBytes = 128 << 20

@@ -1,10 +1,10 @@
-// Package quota divides the memory and the CPU of a shared worker among its calls.
+// Package budget divides the memory and the CPU of a shared worker among its calls.
 //
 // Each call has an Account, and charges memory to it before allocating. A short call runs on the
 // worker's main thread; a few long ones get a thread each. Nothing waits for memory, so nothing
 // can deadlock on it: a charge that does not fit fails the call with status.NeedsExclusive, and
 // the node repeats the call in a worker with a cgroup of its own.
-package quota
+package budget
 
 import (
 	"context"

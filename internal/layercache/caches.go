@@ -1,4 +1,4 @@
-// Package snapshot caches what is computed from immutable versions of repositories, and shares it
+// Package layercache caches what is computed from immutable versions of repositories, and shares it
 // among the nodes. Nothing is invalidated, and everything can be computed again.
 //
 // An inherited layer travels from a replica's log to the export cache of that node, to the layer
@@ -8,7 +8,7 @@
 //
 // A derived pack, such as the inherited part of a clone, is built by a worker of the one node
 // that rendezvous hashing selects. The other nodes cache its location.
-package snapshot
+package layercache
 
 import (
 	"context"
@@ -40,7 +40,7 @@ type Config struct {
 	Chunks *chunkcache.Cache
 	// ExportLayer builds the layer at snapshot from this node's replica. base is the closest
 	// cached version, or an empty layer.
-	ExportLayer func(ctx context.Context, snapshot model.Snapshot, base *layer.Layer) (*layer.Layer, error)
+	ExportLayer func(ctx context.Context, layerID model.LayerID, base *layer.Layer) (*layer.Layer, error)
 }
 
 // Serve creates the node's caches and serves them to its workers and to other nodes.

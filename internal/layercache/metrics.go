@@ -1,4 +1,4 @@
-package snapshot
+package layercache
 
 import (
 	"github.com/prometheus/client_golang/prometheus"

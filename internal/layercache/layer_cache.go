@@ -1,4 +1,4 @@
-package snapshot
+package layercache
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
@@ -27,7 +27,7 @@ const (
 var emptyLayer = new(layer.Layer)
 
 // layerLoader returns the layer at snapshot. base is the closest cached version, or emptyLayer.
-type layerLoader func(ctx context.Context, snapshot model.Snapshot, base *layer.Layer) (*layer.Layer, error)
+type layerLoader func(ctx context.Context, layerID model.LayerID, base *layer.Layer) (*layer.Layer, error)
 
 // layerCache holds versions of layers, which share their memory. A snapshot is immutable, so
 // nothing is invalidated.
@@ -67,7 +67,7 @@ func (v *layerVersions) addVersion(added *layer.Layer, maxBytes int64) {
 
 func newLayerCache(load layerLoader) *layerCache {
 	return &layerCache{load: load, repositories: otter.Must(&otter.Options[model.RepoID, *layerVersions]{
-		MaximumWeight:    uint64(quota.LayerCache.GetBytes()),
+		MaximumWeight:    uint64(budget.LayerCache.GetBytes()),
 		Weigher:          func(_ model.RepoID, versions *layerVersions) uint32 { return uint32(versions.size) },
 		ExpiryCalculator: otter.ExpiryAccessing[model.RepoID, *layerVersions](layerIdleTimeout),
 	})}
@@ -85,18 +85,18 @@ func (c *layerCache) addLayer(repo model.RepoID, added *layer.Layer) {
 }
 
 // findClosest returns the newest version up to snapshot, or else the oldest one, or else emptyLayer.
-func (c *layerCache) findClosest(snapshot model.Snapshot) (closest *layer.Layer, isExact bool) {
+func (c *layerCache) findClosest(layerID model.LayerID) (closest *layer.Layer, isExact bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	versions, found := c.repositories.GetIfPresent(snapshot.Repo)
+	versions, found := c.repositories.GetIfPresent(layerID.Repo)
 	if !found {
 		return emptyLayer, false
 	}
 	for _, version := range slices.Backward(versions.layers) {
-		if version.GetSnapshot(snapshot.Repo) == snapshot {
+		if version.GetSnapshot(layerID.Repo) == layerID {
 			return version, true
 		}
-		if closest == nil || computeDistance(version.Seq, snapshot.Seq) < computeDistance(closest.Seq, snapshot.Seq) {
+		if closest == nil || computeDistance(version.Seq, layerID.Seq) < computeDistance(closest.Seq, layerID.Seq) {
 			closest = version
 		}
 	}
@@ -113,43 +113,43 @@ func computeDistance(seq, targetSeq uint64) uint64 {
 
 // layerLoad is the result of a shared call of the loader.
 type layerLoad struct {
-	snapshot model.Snapshot
-	layer    *layer.Layer
+	layerID model.LayerID
+	layer   *layer.Layer
 }
 
 // getLayer loads snapshot on a miss. Concurrent callers share that load, so it outlives the first
 // one. While a repository has no cached version, its other snapshots wait to use the first as base.
-func (c *layerCache) getLayer(ctx context.Context, snapshot model.Snapshot) (*layer.Layer, error) {
+func (c *layerCache) getLayer(ctx context.Context, layerID model.LayerID) (*layer.Layer, error) {
 	for ctx.Err() == nil {
-		base, isExact := c.findClosest(snapshot)
+		base, isExact := c.findClosest(layerID)
 		if isExact {
 			return base, nil
 		}
-		key := snapshot
+		key := layerID
 		if base == emptyLayer {
-			key = model.Snapshot{Repo: snapshot.Repo}
+			key = model.LayerID{Repo: layerID.Repo}
 		}
 		result, err, _ := c.flights.Do(fmt.Sprint(key), func() (any, error) {
-			loaded, err := c.loadLayer(context.WithoutCancel(ctx), snapshot)
-			return layerLoad{snapshot, loaded}, err
+			loaded, err := c.loadLayer(context.WithoutCancel(ctx), layerID)
+			return layerLoad{layerID, loaded}, err
 		})
-		if finished := result.(layerLoad); finished.snapshot == snapshot {
+		if finished := result.(layerLoad); finished.layerID == layerID {
 			return finished.layer, err
 		}
 	}
 	return nil, ctx.Err()
 }
 
-func (c *layerCache) loadLayer(ctx context.Context, snapshot model.Snapshot) (*layer.Layer, error) {
-	base, isExact := c.findClosest(snapshot)
+func (c *layerCache) loadLayer(ctx context.Context, layerID model.LayerID) (*layer.Layer, error) {
+	base, isExact := c.findClosest(layerID)
 	if isExact {
 		return base, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, layerLoadTimeout)
 	defer cancel()
-	loaded, err := c.load(ctx, snapshot, base)
+	loaded, err := c.load(ctx, layerID, base)
 	if err == nil {
-		c.addLayer(snapshot.Repo, loaded)
+		c.addLayer(layerID.Repo, loaded)
 	}
 	return loaded, err
 }
@@ -160,7 +160,7 @@ func (c *layerCache) computeDelta(ctx context.Context, request *actorapi.LayerRe
 	if !isExact {
 		base = emptyLayer
 	}
-	requested, err := c.getLayer(ctx, request.Snapshot)
+	requested, err := c.getLayer(ctx, request.LayerID)
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +178,7 @@ func (c *layerCache) encodeDelta(ctx context.Context, request *actorapi.LayerReq
 
 // encodeBoundedDelta answers a worker.
 func (c *layerCache) encodeBoundedDelta(ctx context.Context, request *actorapi.InheritRequest) (*actorapi.InheritResponse, error) {
-	delta, err := c.computeDelta(ctx, &actorapi.LayerRequest{Snapshot: request.Snapshot, Base: request.Base})
+	delta, err := c.computeDelta(ctx, &actorapi.LayerRequest{LayerID: request.LayerID, Base: request.Base})
 	if err != nil {
 		return nil, err
 	}

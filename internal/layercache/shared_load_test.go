@@ -1,4 +1,4 @@
-package snapshot
+package layercache
 
 import (
 	"context"
@@ -13,17 +13,17 @@ import (
 
 func TestLayerCache_getLayer_neverReturnsTheLayerOfAnotherCaller(t *testing.T) {
 	var proceed chan struct{}
-	cache := newLayerCache(func(_ context.Context, snapshot model.Snapshot, _ *layer.Layer) (*layer.Layer, error) {
+	cache := newLayerCache(func(_ context.Context, layerID model.LayerID, _ *layer.Layer) (*layer.Layer, error) {
 		<-proceed
-		return newTestLayer(snapshot), nil
+		return newTestLayer(layerID), nil
 	})
 	synctest.Test(t, func(t *testing.T) {
 		proceed = make(chan struct{})
-		for _, snapshot := range []model.Snapshot{newTestSnapshot(1), newTestSnapshot(2), {Seq: 2, EffectID: 9}} {
+		for _, layerID := range []model.LayerID{newTestSnapshot(1), newTestSnapshot(2), {Seq: 2, EffectID: 9}} {
 			go func() {
-				loaded, err := cache.getLayer(t.Context(), snapshot)
+				loaded, err := cache.getLayer(t.Context(), layerID)
 				if assert.NoError(t, err) {
-					assert.Equal(t, snapshot, loaded.GetSnapshot(snapshot.Repo))
+					assert.Equal(t, layerID, loaded.GetSnapshot(layerID.Repo))
 				}
 			}()
 		}
