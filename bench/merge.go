@@ -24,6 +24,7 @@ func newMergeCommand() *cobra.Command {
 			return err
 		}
 		printReport(command.OutOrStdout(), merged, *printsTimeline)
+		merged.Hosts.Print(command.OutOrStdout(), "generators", 0)
 		if *jsonPath == "" {
 			return nil
 		}

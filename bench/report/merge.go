@@ -35,6 +35,7 @@ func (r *Report) merge(other *Report) {
 		r.End = other.End
 	}
 	r.Total.merge(other.Total)
+	r.Hosts.merge(other.Hosts)
 	for name, series := range other.Operations {
 		getOrCreateSeries(r.Operations, name).merge(series)
 	}

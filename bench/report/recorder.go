@@ -1,6 +1,7 @@
 package report
 
 import (
+	"os"
 	"sync"
 	"time"
 )
@@ -10,11 +11,13 @@ type Recorder struct {
 	mutex       sync.Mutex
 	report      *Report
 	isMeasuring bool
+	host        string
 }
 
 // NewRecorder returns a recorder whose measured window has not begun.
 func NewRecorder(scenario, target string) *Recorder {
-	return &Recorder{report: newReport(scenario, target)}
+	host, _ := os.Hostname() // The name only labels rows.
+	return &Recorder{report: newReport(scenario, target), host: host}
 }
 
 // BeginWindow begins the measured window.
@@ -30,9 +33,19 @@ func (r *Recorder) EndWindow(end time.Time, serverCPU map[string]time.Duration, 
 	defer r.mutex.Unlock()
 	r.report.End, r.isMeasuring = end, false
 	r.report.GeneratorCPUSeconds = generatorCPU.Seconds()
+	r.report.Hosts.Set("p50 of all operations, ms", r.host, toMilliseconds(r.report.Total.Latency.GetQuantile(0.5)))
+	r.report.Hosts.Set("p99 of all operations, ms", r.host, toMilliseconds(r.report.Total.Latency.GetQuantile(0.99)))
+	r.report.Hosts.Set("window, s", r.host, r.report.GetSeconds())
 	for node, used := range serverCPU {
 		r.report.ServerCores[node] = used.Seconds() / r.report.GetSeconds()
 	}
+}
+
+// RecordPhase records that the phase name, which began at start, has ended.
+func (r *Recorder) RecordPhase(name string, start time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.Hosts.Set(name+", s", r.host, time.Since(start).Seconds())
 }
 
 // SetKernelThreadCPU records what the kernel threads of the generator's machine used in the window.

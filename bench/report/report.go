@@ -102,6 +102,8 @@ type Report struct {
 	Actors                 *Actors            `json:"actors,omitempty"`
 
 	// The remaining fields also cover setup, warm-up and the final checks.
+	// Hosts has the seconds that each generator needed for each phase, and the latencies that it saw.
+	Hosts        Distributions     `json:"hosts"`
 	RunOutcomes  map[Outcome]int64 `json:"run_outcomes"`
 	WrongAnswers []Request         `json:"wrong_answers"`
 	Errors       []Request         `json:"errors"`
@@ -111,7 +113,7 @@ func newReport(scenario, target string) *Report {
 	return &Report{
 		Version: FormatVersion, Scenario: scenario, Target: target, Total: newSeries(),
 		Operations: map[string]*Series{}, Timeline: map[int64]*Series{},
-		ServerCores: map[string]float64{}, RunOutcomes: map[Outcome]int64{},
+		ServerCores: map[string]float64{}, RunOutcomes: map[Outcome]int64{}, Hosts: Distributions{},
 	}
 }
 

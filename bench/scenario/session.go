@@ -75,15 +75,18 @@ func (s *Session) runSessions(ctx context.Context, run *Run, measure func(*sessi
 	if err := runTasks(ctx, baselineCount, setupClients, r.createParent); err != nil {
 		return err
 	}
+	setupStart := time.Now()
 	if err := runTasks(ctx, s.SessionCount, setupClients, r.staggerSlot); err != nil {
 		return err
 	}
+	run.Recorder.RecordPhase("setup", setupStart)
 	if err := r.separateOwner(s.SeparateOwner); err != nil {
 		return err
 	}
 	if err := measure(r, load); err != nil {
 		return err
 	}
+	defer run.Recorder.RecordPhase("final check and deletion", time.Now())
 	if err := runTasks(ctx, s.SessionCount, setupClients, r.closeSlot); err != nil || len(s.Parents) > 0 {
 		return err
 	}
