@@ -8,6 +8,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/gateway/gitservice"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/failpoint"
 	"gitfleet/internal/support/panics"
@@ -26,7 +27,7 @@ func (s *Server) serveAuditedRoute(c *call, route *route) error {
 		outcome = classifyOutcome(err)
 	}
 	// The calls of a backup or restore that set no input change nothing that a user can see.
-	if outcome != model.AuditRefused && (route.metrics != backupMetrics || c.input != nil) {
+	if outcome != model.AuditRefused && (route.class != gitservice.BackupWork || c.input != nil) {
 		failpoint.WaitIfHeld(failpoint.RequestAudit)
 		c.logChange(outcome)
 	}

@@ -72,11 +72,11 @@ func (s *Server) serveBackupCall(c *call) error {
 	if size > backupapi.MaxRequestBytes {
 		return status.Errorf(status.Invalid, "the body does not start with a message length of at most %d bytes", backupapi.MaxRequestBytes)
 	}
-	message, err := c.reservation.ReadBody(c.ctx, io.LimitReader(body, int64(size)), int64(size), int64(size))
+	message, err := c.Reservation.ReadBody(c.ctx, io.LimitReader(body, int64(size)), int64(size), int64(size))
 	if err != nil {
 		return err
 	}
-	if err := c.confirmTokenKey(); err != nil {
+	if err := c.ConfirmTokenKey(c.ctx); err != nil {
 		return err
 	}
 	response, err := handler(&backupCall{call: c, server: s, message: message, files: body})

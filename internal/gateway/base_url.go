@@ -3,10 +3,13 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"gitfleet/internal/gateway/smarthttp"
 )
 
 var (
@@ -90,4 +93,21 @@ func listHeaderValues(header http.Header, name string) (values []string) {
 		}
 	}
 	return values
+}
+
+// getRedirectBase returns the path of the URL by which the client reached the cluster. With only a path, the client keeps its
+// scheme, credentials and connection, whatever a proxy reports. JGit 4 accepts only a whole URL, and refuses to leave HTTPS.
+func (s *Server) getRedirectBase(request *http.Request) string {
+	if strings.HasPrefix(smarthttp.GetField(request.Header, "User-Agent"), "JGit/") {
+		return s.getBaseURL(request)
+	}
+	if s.config.PublicURL == "" {
+		return getPathPrefix(request)
+	}
+	// A client that has another host name bypasses the proxy of the public URL.
+	public, err := url.Parse(s.config.PublicURL)
+	if err != nil || public.Host != request.Host && !smarthttp.IsForwarded(request.Header) {
+		return ""
+	}
+	return cmp.Or(getPathPrefix(request), public.EscapedPath())
 }

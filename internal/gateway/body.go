@@ -28,7 +28,7 @@ type streamedBody struct {
 	deadline time.Time
 }
 
-// AllowLongPause implements smarthttp.PausableBody.
+// AllowLongPause implements gitservice.PausableBody.
 func (b *streamedBody) AllowLongPause(isAllowed bool) {
 	if b.timeout = stallTimeout; isAllowed {
 		b.timeout = longPauseTimeout

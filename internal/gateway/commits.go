@@ -40,7 +40,7 @@ func (s *Server) createCommit(c *call) error {
 
 // newPushRequest starts a push that only the repository of record may apply. The read of record has counted the request.
 func (c *call) newPushRequest(record *model.Repository) *shardapi.PushRequest {
-	request := &shardapi.PushRequest{Target: c.getTarget().AsAuxiliary(), Idempotency: c.getIdempotency()}
+	request := &shardapi.PushRequest{Target: c.Target.AsAuxiliary(), Idempotency: c.getIdempotency()}
 	request.Target.ID = record.State.ID
 	return request
 }
@@ -81,8 +81,8 @@ func (s *Server) landCommit(c *call, input *api.CommitRequest) (api.Commit, erro
 		return convertLandedCommit(landing)
 	}
 	// Before cluster version 4, a second record keeps the description for a request that is repeated after the commit was removed.
-	commit, err := recordOnce(s, c, c.subject, deriveIdempotency(c.getIdempotency(), "commit"), func() (api.Commit, error) {
-		commit, err := readContent[api.Commit](s, c, c.getTarget(), "/commit?ref="+landing.New.String(), nil)
+	commit, err := recordOnce(s, c, c.Subject, deriveIdempotency(c.getIdempotency(), "commit"), func() (api.Commit, error) {
+		commit, err := readContent[api.Commit](s, c, c.Target, "/commit?ref="+landing.New.String(), nil)
 		return stripCommit(commit), err
 	})
 	if err != nil && commit.ID == "" {
@@ -131,7 +131,7 @@ func (s *Server) buildAndPush(c *call, record *model.Repository, request *sharda
 	if err != nil {
 		return commit, nil, err
 	}
-	result, err := s.git.PushStream(c.ctx, request, int64(len(pack)), false, func(output io.Writer) error {
+	result, err := c.PushStream(c.ctx, request, int64(len(pack)), false, func(output io.Writer) error {
 		_, err := output.Write(pack)
 		return err
 	})

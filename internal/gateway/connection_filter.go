@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/gateway/gitservice"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/status"
@@ -25,7 +26,7 @@ var (
 	encodedRefusal        = encodeLastResponse(refusalHeader, refusalBody)
 	encodedEviction       = encodeEvictionResponse(limiter.ErrOverloaded)
 	encodedUnreadEviction = encodeEvictionResponse(errUnreadRequest)
-	filterRefusals        = errorCounters.WithLabelValues(advertiseMetrics.name, strconv.Itoa(refusalHeader.StatusCode))
+	filterRefusals        = errorCounters.WithLabelValues(gitservice.AdvertiseWork.Operation, strconv.Itoa(refusalHeader.StatusCode))
 )
 
 func encodeLastResponse(header smarthttp.Header, body []byte) []byte {
@@ -49,7 +50,7 @@ func encodeEvictionResponse(err error) []byte {
 // has no forwarding header either, so only Git requests and REST calls count.
 func isDirectRequest(request *http.Request) bool {
 	_, _, isGit := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery)
-	return (isGit || strings.HasPrefix(request.URL.Path, "/v1/")) && !isForwarded(request.Header)
+	return (isGit || strings.HasPrefix(request.URL.Path, "/v1/")) && !smarthttp.IsForwarded(request.Header)
 }
 
 // selectEvictionResponse implements httpserver.Config.EvictionResponse. It reports an unknown outcome instead of a
@@ -62,10 +63,10 @@ func selectEvictionResponse(request *http.Request, isDirect bool) []byte {
 		return encodedUnreadEviction
 	}
 	if operation, name, isGit := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery); isGit {
-		gitRequest := parseGitHead(request, operation, name)
+		gitRequest := smarthttp.ParseHead(request, operation, name)
 		gitRequest.AcceptsPushResult = gitRequest.AcceptsPushResult && !isDirect // Git resends only on a new connection.
 		gitRequest.ClassifyPush()
-		if err := gitRequest.ConvertRefusal(limiter.ErrOverloaded); status.GetCode(err) == status.OutcomeUnknown {
+		if err := gitservice.ConvertRefusal(&gitRequest, limiter.ErrOverloaded); status.GetCode(err) == status.OutcomeUnknown {
 			return encodeLastResponse(newGitError(status.OutcomeUnknown, err.Error()))
 		}
 	}

@@ -22,13 +22,13 @@ const binaryProbeBytes = 8000
 func (s *Server) openContent(c *call, handlerPath string) (*http.Response, error) {
 	stopPolling := httpserver.CancelOnDisconnect(c.writer)
 	defer stopPolling()
-	return s.backend.RequestContent(c.ctx, c.getTarget(), handlerPath+"?"+c.query.Encode(), nil)
+	return s.backend.RequestContent(c.ctx, c.Target, handlerPath+"?"+c.query.Encode(), nil)
 }
 
 // relayResponse sends and closes body. describe sets the header fields that depend on its first
 // bytes, and returns the content type.
 func (c *call) relayResponse(body io.ReadCloser, describe func(start []byte) string) error {
-	err := c.reservation.RelayResponse(c.ctx, c.writer, body, func(start []byte) { c.beginResponse(http.StatusOK, describe(start)) })
+	err := c.Reservation.RelayResponse(c.ctx, c.writer, body, func(start []byte) { c.beginResponse(http.StatusOK, describe(start)) })
 	if err != nil && !c.hasBegun && status.GetCode(err) != status.Overloaded {
 		return newInterruptedError(err)
 	}
@@ -78,7 +78,7 @@ func (s *Server) getArchive(c *call) error {
 		return err
 	}
 	return c.relayResponse(response.Body, func([]byte) string {
-		disposition := mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(c.subject) + ".tar.gz"})
+		disposition := mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(c.Subject) + ".tar.gz"})
 		c.writer.Header().Set("Content-Disposition", disposition)
 		return "application/gzip"
 	})

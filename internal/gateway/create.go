@@ -22,11 +22,11 @@ func (s *Server) createRepository(c *call) error {
 	if err := cmp.Or(api.ValidateName(input.Name), branchErr, formatErr); err != nil {
 		return markInvalid(err)
 	}
-	if err := c.claims.Authorize(auth.Manage, input.Name); err != nil {
+	if err := c.Claims.Authorize(auth.Manage, input.Name); err != nil {
 		return err
 	}
 	request := &shardapi.CreateRequest{
-		Target:        c.claims.NewTarget(input.Name),
+		Target:        c.Claims.NewTarget(input.Name),
 		DefaultBranch: branch,
 		Format:        format,
 		TTLSeconds:    input.TTLSeconds,
@@ -47,15 +47,15 @@ func (s *Server) forkRepository(c *call) error {
 	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
 		return err
 	}
-	if err := cmp.Or(markInvalid(api.ValidateName(input.Name)), c.claims.AuthorizeForkName(input.Name)); err != nil {
+	if err := cmp.Or(markInvalid(api.ValidateName(input.Name)), c.Claims.AuthorizeForkName(input.Name)); err != nil {
 		return err
 	}
 	if input.KeepTags && input.Ref == "" && input.Commit == "" {
 		return status.Errorf(status.Invalid, "keep_tags requires ref or commit: without them the fork would have the whole history")
 	}
 	request := &shardapi.CreateRequest{
-		Target:        shardapi.Target{Name: input.Name, TokenID: c.claims.ID, TokenFamily: c.claims.Family},
-		Parent:        new(c.getTarget()),
+		Target:        shardapi.Target{Name: input.Name, TokenID: c.Claims.ID, TokenFamily: c.Claims.Family},
+		Parent:        new(c.Target),
 		Ref:           input.Ref,
 		Commit:        input.Commit,
 		KeepsTags:     input.KeepTags,
@@ -64,8 +64,8 @@ func (s *Server) forkRepository(c *call) error {
 		DenyForcePush: input.DenyForcePush,
 		MaxBytes:      input.MaxBytes,
 	}
-	if c.claims.Scope == auth.RepositoryScope {
-		request.Limits = &shardapi.ForkLimits{TokenExpiresAt: c.claims.ExpiresAt + maxClockSkew.Milliseconds()}
+	if c.Claims.Scope == auth.RepositoryScope {
+		request.Limits = &shardapi.ForkLimits{TokenExpiresAt: c.Claims.ExpiresAt + maxClockSkew.Milliseconds()}
 	}
 	return s.sendCreated(c, request, input.Labels, input.Landing, tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos})
 }
@@ -88,7 +88,7 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	if err != nil {
 		return err
 	}
-	claims := c.claims.DeriveInitialClaims(record)
+	claims := c.Claims.DeriveInitialClaims(record)
 	// The owner's record.CreatedAt is only an upper bound, and no token may outlast its revocation.
 	claims.ExpiresAt = min(claims.ExpiresAt, issuedAt+auth.MaxLifetime.Milliseconds())
 	options.applyToClaims(&claims, record.ReadRepos)

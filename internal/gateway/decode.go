@@ -31,7 +31,7 @@ func (c *call) decodeBody(input any, limit int64) error {
 	if err != nil {
 		return err
 	}
-	if err := c.confirmTokenKey(); err != nil {
+	if err := c.ConfirmTokenKey(c.ctx); err != nil {
 		return err
 	}
 	c.input = input
@@ -39,7 +39,7 @@ func (c *call) decodeBody(input any, limit int64) error {
 }
 
 func (c *call) readBody(limit int64) ([]byte, error) {
-	body, err := c.reservation.ReadBody(c.ctx, openBody(c.ctx, c.writer, c.request), c.request.ContentLength, limit)
+	body, err := c.Reservation.ReadBody(c.ctx, openBody(c.ctx, c.writer, c.request), c.request.ContentLength, limit)
 	if err == nil && int64(len(body)) > limit {
 		return nil, status.Errorf(status.LimitExceeded, "the request body exceeds the limit of %d bytes", limit)
 	}

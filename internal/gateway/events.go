@@ -23,7 +23,7 @@ import (
 // streamEvents serves the ref feed as server-sent events. Events are read from the repository's
 // committed history by sequence number, so a failover can neither drop nor repeat one.
 func (s *Server) streamEvents(c *call) error {
-	target := c.getTarget()
+	target := c.Target
 	record, err := s.backend.Get(c.ctx, target)
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (c *call) getEventCursor() string {
 // stops, or a failure event has been written. The first call must not wait for an event: it precedes the
 // response, so that its error is the HTTP status.
 func (s *Server) relayEvents(c *call, firstCursor string, readEvents func(context.Context, *bytes.Buffer) error) error {
-	if err := c.reservation.BeginTransfer(c.ctx, 0); err != nil {
+	if err := c.Reservation.BeginTransfer(c.ctx, 0); err != nil {
 		return err
 	}
 	firstPage := new(bytes.Buffer)
@@ -83,7 +83,7 @@ func (s *Server) relayEvents(c *call, firstCursor string, readEvents func(contex
 	// Write errors are sticky, so Flush reports them.
 	pageBytes := firstPage.Len()
 	if pageBytes > 0 {
-		if err := c.reservation.SendBytes(ctx, c.writer, firstPage.Bytes(), true, func() {}); err != nil {
+		if err := c.Reservation.SendBytes(ctx, c.writer, firstPage.Bytes(), true, func() {}); err != nil {
 			writeEvent(c.writer, api.EventFailure, newErrorResponse(err))
 			return nil
 		}
@@ -91,7 +91,7 @@ func (s *Server) relayEvents(c *call, firstCursor string, readEvents func(contex
 	for http.NewResponseController(c.writer).Flush() == nil {
 		// The wait follows a page, and lets the next one grow. A stream that has begun is not refused.
 		if pageBytes > 0 {
-			_ = limiter.Get().AdmitRequest(ctx, c.getFeedKey(), limiter.RequestCost+limiter.EstimateMessageCost(pageBytes))
+			_ = limiter.Get().AdmitRequest(ctx, c.GetFeedKey(), limiter.RequestCost+limiter.EstimateMessageCost(pageBytes))
 		}
 		var output bytes.Buffer
 		err := readEvents(ctx, &output)
@@ -103,9 +103,9 @@ func (s *Server) relayEvents(c *call, firstCursor string, readEvents func(contex
 			output.WriteString(": keepalive\n\n")
 		}
 		// The owner checks revocation in every read, and this checks expiry.
-		err = cmp.Or(err, s.authenticateCall(c))
-		if err == nil {
-			err = c.reservation.SendBytes(ctx, c.writer, output.Bytes(), true, func() {})
+		_, tokenErr := s.authority.AuthenticateToken(c.ctx, c.Token)
+		if err = cmp.Or(err, tokenErr); err == nil {
+			err = c.Reservation.SendBytes(ctx, c.writer, output.Bytes(), true, func() {})
 		}
 		if err != nil {
 			writeEvent(c.writer, api.EventFailure, newErrorResponse(err))

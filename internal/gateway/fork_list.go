@@ -13,7 +13,7 @@ import (
 
 // listForks omits the forks that the token could not list in their namespace.
 func (s *Server) listForks(c *call) (err error) {
-	request := shardapi.ListForksCall{Parent: c.getTarget()}
+	request := shardapi.ListForksCall{Parent: c.Target}
 	request.Limit, err = api.ParseLimit(c.query.Get("limit"))
 	if err != nil {
 		return markInvalid(err)
@@ -35,7 +35,7 @@ func (s *Server) listForks(c *call) (err error) {
 		page.NextCursor = api.NullString(api.CursorPrefix + hex.EncodeToString(listed.Last[:]))
 	}
 	for _, fork := range listed.Forks {
-		if c.claims.Authorize(auth.List, fork.Name) == nil {
+		if c.Claims.Authorize(auth.List, fork.Name) == nil {
 			page.Repos = append(page.Repos, s.describeRepository(c, fork))
 		}
 	}

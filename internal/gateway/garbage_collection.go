@@ -18,15 +18,15 @@ func (s *Server) collectGarbage(c *call) error {
 	if input.Prune != "" && input.Prune != api.PruneExpired && input.Prune != api.PruneNow {
 		return status.Errorf(status.Invalid, "prune is %.40q: expected %q or %q", input.Prune, api.PruneNow, api.PruneExpired)
 	}
-	result, err := s.backend.CollectGarbage(c.ctx, shardapi.CollectCall{Target: c.addAuditRecord(c.getTarget()), IsImmediate: input.Prune == api.PruneNow, Idempotency: c.getIdempotency()})
+	result, err := s.backend.CollectGarbage(c.ctx, shardapi.CollectCall{Target: c.addAuditRecord(c.Target), IsImmediate: input.Prune == api.PruneNow, Idempotency: c.getIdempotency()})
 	if err != nil {
 		return err
 	}
 	c.isReplay = result.IsReplay
-	names := slices.DeleteFunc(result.RetainingForkNames, func(name string) bool { return c.claims.Authorize(auth.List, name) != nil })
+	names := slices.DeleteFunc(result.RetainingForkNames, func(name string) bool { return c.Claims.Authorize(auth.List, name) != nil })
 	var deletedForks []api.RepositoryReference
 	for _, fork := range result.RetainingDeletedForks {
-		if len(deletedForks) < shardapi.MaxRetainingForkNames && c.claims.Authorize(auth.List, fork.Name) == nil {
+		if len(deletedForks) < shardapi.MaxRetainingForkNames && c.Claims.Authorize(auth.List, fork.Name) == nil {
 			deletedForks = append(deletedForks, describeReference(fork))
 		}
 	}

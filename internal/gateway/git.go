@@ -3,9 +3,10 @@ package gateway
 import (
 	"errors"
 	"net/http"
-	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/gateway/gitservice"
+	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/panics"
@@ -15,45 +16,56 @@ import (
 
 const plainTextType = "text/plain; charset=utf-8"
 
-var gitMetrics = [...]*operationMetrics{
-	smarthttp.AdvertiseFetch: advertiseMetrics,
-	smarthttp.AdvertisePush:  advertiseMetrics,
-	smarthttp.DumbAdvertise:  advertiseMetrics,
-	smarthttp.Fetch:          fetchMetrics,
-	smarthttp.Push:           pushMetrics,
-}
-
 // One of these responses answers the first request of nearly every Git command, so they are built once.
 var (
 	challengeHeader, challengeBody = newGitError(status.Unauthenticated, smarthttp.ErrNoCredentials.Error())
 	refusalHeader, refusalBody     = newGitError(status.Overloaded, limiter.ErrOverloaded.Error())
 )
 
+// gitCall holds the state of a Git request in one allocation.
+type gitCall struct {
+	timeline timeline.Timeline
+	call     gitservice.Call
+	request  smarthttp.Request
+	response smarthttp.Response
+}
+
 // serveGit serves a Git request, and reports its error.
-func (s *Server) serveGit(ctx *timeline.Timeline, request *smarthttp.Request, response smarthttp.ResponseWriter) {
-	record := requestRecord{
-		method: request.Method, path: request.Path, remoteAddress: request.RemoteAddress, id: request.RequestID,
-		config: &s.config, repository: request.Name, metrics: gitMetrics[request.Operation], start: time.Now(), statusCode: http.StatusOK,
+func (s *Server) serveGit(writer http.ResponseWriter, httpRequest *http.Request, operation smarthttp.Operation, name string) {
+	c := &gitCall{
+		timeline: timeline.Timeline{Context: httpRequest.Context()},
+		request:  smarthttp.ParseHead(httpRequest, operation, name), response: smarthttp.NewResponse(writer),
 	}
-	serve := func() error {
+	ctx, request, response := &c.timeline, &c.request, &c.response
+	if operation == smarthttp.Push || operation == smarthttp.AdvertisePush {
+		request.Connection = httpserver.GetConnectionState[smarthttp.Connection](writer)
+	}
+	if operation == smarthttp.AdvertisePush {
+		request.RedirectBase = s.getRedirectBase(httpRequest)
+	}
+	request.ClassifyPush()
+	request.ExpectedID, request.IsAdmitted = getExpectedID(httpRequest.Header), httpserver.WasAdmitted(writer)
+	request.Input.Body = openBody(ctx, writer, httpRequest)
+	record := s.newRequestRecord(httpRequest, operation.GetWorkClass(), &c.call)
+	record.repository = name
+	err := panics.CatchPanic(getPanicCode(operation == smarthttp.Push), func() error {
+		// A fenced node refuses before the challenge.
 		if err := s.config.Network.GetFault(); err != nil {
 			return err
 		}
-		return s.git.Serve(ctx, request, response)
-	}
-	err := panics.CatchPanic(getPanicCode(request.Operation == smarthttp.Push), serve)
-	record.tokenID, record.isAuthenticated, record.rejection = request.TokenID, request.IsAuthenticated, request.Rejection
-	err = request.ConvertRefusal(err)
+		return request.Serve(ctx, s.git, &c.call, response)
+	})
+	err = gitservice.ConvertRefusal(request, err)
 	switch {
 	case err == nil:
 		record.recordOutcome(ctx, nil)
 	case errors.Is(err, smarthttp.ErrNoCredentials):
 		challengeCounter.Inc()
-		sendGitResponse(response, challengeHeader, challengeBody)
+		response.Send(challengeHeader, challengeBody)
 	case errors.Is(err, limiter.ErrOverloaded):
 		header := refusalHeader
 		header.CloseConnection = true // This saves the packets and the wake-up of the client's close.
-		sendGitResponse(response, header, refusalBody)
+		response.Send(header, refusalBody)
 		record.statusCode = header.StatusCode
 		record.recordOutcome(ctx, err)
 	case response.HasBegun():
@@ -63,7 +75,7 @@ func (s *Server) serveGit(ctx *timeline.Timeline, request *smarthttp.Request, re
 		record.id = chooseRequestID(record.id)
 		header, body := newGitError(status.GetCode(err), err.Error()+" (request "+record.id+")")
 		header.Fields = append(header.Fields, smarthttp.Field{Name: api.RequestIDHeader, Value: record.id})
-		sendGitResponse(response, header, body)
+		response.Send(header, body)
 		record.statusCode = header.StatusCode
 		record.recordOutcome(ctx, err)
 	}
@@ -79,9 +91,4 @@ func newGitError(code status.Code, message string) (smarthttp.Header, []byte) {
 		header.Fields = []smarthttp.Field{{Name: "Retry-After", Value: retryAfterSeconds}}
 	}
 	return header, body
-}
-
-func sendGitResponse(response smarthttp.ResponseWriter, header smarthttp.Header, body []byte) {
-	response.Begin(header)
-	_, _ = response.Write(body) // The client is gone if this fails.
 }

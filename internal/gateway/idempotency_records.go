@@ -43,7 +43,7 @@ func findIdempotencyRecord[T any](s *Server, c *call, name string, idempotency *
 	if idempotency == nil {
 		return result, false, nil
 	}
-	data, err := s.backend.GetIdempotencyRecord(c.ctx, c.claims.NewTarget(name), *idempotency)
+	data, err := s.backend.GetIdempotencyRecord(c.ctx, c.Claims.NewTarget(name), *idempotency)
 	if err != nil || len(data) == 0 {
 		return result, false, err
 	}
@@ -54,11 +54,11 @@ func findIdempotencyRecord[T any](s *Server, c *call, name string, idempotency *
 // pushOnce returns the result that is recorded under the call's key, also if the repository has been
 // deleted or replaced since. Otherwise it runs push, which has the owner record its result.
 func pushOnce[T any](s *Server, c *call, decode func([]byte) (T, error), push func(*model.Repository) (T, error)) (result T, err error) {
-	record, lookupErr := s.backend.Get(c.ctx, c.getTarget())
+	record, lookupErr := s.backend.Get(c.ctx, c.Target)
 	if code := status.GetCode(lookupErr); lookupErr != nil && code != status.NotFound && code != status.Forbidden {
 		return result, lookupErr
 	}
-	first, found, err := findIdempotencyRecord(s, c, c.subject, c.getIdempotency(), decode)
+	first, found, err := findIdempotencyRecord(s, c, c.Subject, c.getIdempotency(), decode)
 	if found || err != nil {
 		return first, err
 	}
@@ -69,7 +69,7 @@ func pushOnce[T any](s *Server, c *call, decode func([]byte) (T, error), push fu
 	for attemptCount := 1; ; attemptCount++ {
 		result, pushErr = push(record)
 		// A concurrent request with the same key may have been applied instead of this one.
-		first, found, err = findIdempotencyRecord(s, c, c.subject, c.getIdempotency(), decode)
+		first, found, err = findIdempotencyRecord(s, c, c.Subject, c.getIdempotency(), decode)
 		if found || err != nil || attemptCount >= getMaxPushAttempts(pushErr) {
 			break
 		}
@@ -115,7 +115,7 @@ func recordOnce[T any](s *Server, c *call, name string, idempotency *model.Idemp
 	if result, err = compute(); err != nil || idempotency == nil {
 		return result, err
 	}
-	return putIdempotencyRecord(s, c, c.claims.NewTarget(name), idempotency, result)
+	return putIdempotencyRecord(s, c, c.Claims.NewTarget(name), idempotency, result)
 }
 
 // putIdempotencyRecord returns the result that is recorded under idempotency, which may be that of a concurrent request.
@@ -146,7 +146,7 @@ func recordUnchangedPush[T any](s *Server, c *call, result T, decode func([]byte
 		data, err = encodeIdempotencyRecord(result)
 	}
 	if err == nil {
-		data, err = s.backend.PutIdempotencyRecord(c.ctx, c.getTarget(), *c.getIdempotency(), data)
+		data, err = s.backend.PutIdempotencyRecord(c.ctx, c.Target, *c.getIdempotency(), data)
 	}
 	if err != nil {
 		return result, err

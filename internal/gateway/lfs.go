@@ -21,7 +21,7 @@ func isLFSRequest(request *http.Request) bool {
 // refuseLFS answers in the error format of the LFS API, which git-lfs displays. It does not retry a 501.
 // The answer depends only on the URL, so it needs no token.
 func (s *Server) refuseLFS(writer http.ResponseWriter, request *http.Request) {
-	s.admission.PaceRejection(request.Context())
+	s.git.Admission.PaceRejection(request.Context())
 	writer.Header().Set("Content-Type", "application/vnd.git-lfs+json")
 	writer.WriteHeader(http.StatusNotImplemented)
 	_ = json.NewEncoder(writer).Encode(map[string]string{"message": lfsRefusal}) // The client is gone if this fails.

@@ -26,7 +26,7 @@ var negotiationSizes = []int{64, 512, 4096, 4096, 16384, 16384, 16384, 16384}
 // pushFromRepository pushes request to the repository of record, with the objects of source that it lacks.
 func (s *Server) pushFromRepository(c *call, record *model.Repository, source mergeSource, request *shardapi.PushRequest) (*model.PushResult, error) {
 	if source.target.ID == record.State.ID {
-		return s.backend.Push(c.ctx, request)
+		return c.Push(c.ctx, request)
 	}
 	var common []string
 	var err error
@@ -37,7 +37,7 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 		}
 	}
 	if missingCount == 0 {
-		return s.backend.Push(c.ctx, request)
+		return c.Push(c.ctx, request)
 	}
 	// An attempt to share pins the parent's version for the lifetime of the fork, even if it fails.
 	strategy := request.Landing.Strategy
@@ -66,7 +66,7 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 	}
 	request.Landing.HidesReplacedCommits = strategy == model.StrategySquash || strategy == model.StrategyRebase
 	if stream.Size(false) > model.MaxSmallPushBytes {
-		if err := c.reservation.EnterUpload(c.ctx, false); err != nil {
+		if err := c.Reservation.EnterUpload(c.ctx, false); err != nil {
 			return nil, err
 		}
 	}
@@ -105,14 +105,14 @@ func (s *Server) pushSpooledObjects(c *call, request shardapi.PushRequest, sourc
 }
 
 func (s *Server) pushStream(c *call, request shardapi.PushRequest, stream *packstream.Stream, requiresSpool bool) (*model.PushResult, error) {
-	return s.git.PushStream(c.ctx, &request, stream.Size(false), requiresSpool, func(output io.Writer) error { return stream.Send(output, false, nil) })
+	return c.PushStream(c.ctx, &request, stream.Size(false), requiresSpool, func(output io.Writer) error { return stream.Send(output, false, nil) })
 }
 
 // pushSharingParent pushes request without a pack. It returns nil if the fork cannot share the layers of its parent, source.
 func (s *Server) pushSharingParent(c *call, source mergeSource, request shardapi.PushRequest) (*model.PushResult, error) {
 	request.Landing = new(*request.Landing)
 	request.Landing.ParentRef = source.ref
-	result, err := s.backend.Push(c.ctx, &request)
+	result, err := c.Push(c.ctx, &request)
 	if err != nil || cmp.Or(result.Rejections...) == protocol.CannotShareReason {
 		return nil, err
 	}

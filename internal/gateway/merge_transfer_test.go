@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/gateway/gitservice"
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
@@ -46,8 +47,8 @@ func TestMerge_isNotRepeatedWithAPackAfterAnUnknownOutcome(t *testing.T) {
 	backend, parent := new(parentBackend), model.NewRepoID(1)
 	s := newTestServer(t, backend)
 	s.config.Streamer = packstream.New(new(chunkcache.Cache))
-	c := &call{ctx: t.Context(), reservation: s.git.Admission.NewReservation(t.Context(), "a/fork")}
-	defer c.reservation.Release()
+	c := &call{ctx: t.Context(), Call: gitservice.Call{Service: s.git, Reservation: s.git.Admission.NewReservation(t.Context(), "a/fork")}}
+	defer c.Reservation.Release()
 	source, request := mergeSource{target: shardapi.Target{ID: parent}}, &shardapi.PushRequest{Landing: &model.LandingOptions{Strategy: model.StrategyMerge}}
 	for _, missingCount := range []int{1, maxCopiedCommits + 1} {
 		*backend = parentBackend{missingCount: missingCount}

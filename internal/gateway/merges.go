@@ -85,10 +85,10 @@ func parseMergeOptions(state *model.RepoState, input *api.MergeRequest) (options
 }
 
 func (s *Server) resolveMergeSource(c *call, record *model.Repository, input *api.MergeRequest) (source mergeSource, err error) {
-	name, sourceRecord := cmp.Or(input.SourceRepo, c.subject), record
-	source.target = c.claims.NewTarget(name)
-	if name != c.subject {
-		if err := cmp.Or(markInvalid(api.ValidateName(name)), c.claims.Authorize(auth.Read, name)); err != nil {
+	name, sourceRecord := cmp.Or(input.SourceRepo, c.Subject), record
+	source.target = c.Claims.NewTarget(name)
+	if name != c.Subject {
+		if err := cmp.Or(markInvalid(api.ValidateName(name)), c.Claims.Authorize(auth.Read, name)); err != nil {
 			return source, err
 		}
 		sourceRecord, err = s.backend.Get(c.ctx, source.target)
@@ -118,7 +118,7 @@ func (s *Server) describeMergeCommit(c *call, options *model.LandingOptions, inp
 		author.Name, author.Email = delimiters.Replace(commit.Author.Name), delimiters.Replace(commit.Author.Email)
 		validatedAuthor.Name, validatedAuthor.Email = "default", "default"
 	}
-	if source.target.Name != c.subject {
+	if source.target.Name != c.Subject {
 		origin += " of " + source.target.Name
 	}
 	options.Message, options.Signature = cmp.Or(input.Message, "Merge "+origin+" into "+branch), author.FormatHeader()

@@ -14,16 +14,16 @@ import (
 
 // streamNamespaceEvents serves the feed of a namespace, which one shard stores, as server-sent events.
 func (s *Server) streamNamespaceEvents(c *call) error {
-	request, err := parseFeedCursor(c.subject, c.getEventCursor())
+	request, err := parseFeedCursor(c.Subject, c.getEventCursor())
 	if err != nil {
 		return err
 	}
-	request.Token = c.claims.ID
+	request.Token = c.Claims.ID
 	page, err := s.backend.ReadFeed(c.ctx, request)
 	if err != nil {
 		return err
 	}
-	firstCursor := formatFeedCursor(c.subject, page.Next)
+	firstCursor := formatFeedCursor(c.Subject, page.Next)
 	if count := len(page.Positions); count > 0 {
 		page.Next.Position = page.Positions[count-1]
 	}
@@ -58,7 +58,7 @@ func (s *Server) writeFeedPage(ctx context.Context, c *call, page *shardapi.Feed
 				return err
 			}
 		}
-		described := describeEvent(formatFeedCursor(c.subject, cursor), &event)
+		described := describeEvent(formatFeedCursor(c.Subject, cursor), &event)
 		described.Repo, described.RepoID = stored.Name, stored.Repo.String()
 		writeRefEvent(output, api.EventRefUpdate, described)
 		if isLarge {
@@ -70,7 +70,7 @@ func (s *Server) writeFeedPage(ctx context.Context, c *call, page *shardapi.Feed
 
 // completeLargeEvent reads the updates of event from its repository's own feed, if that still has them.
 func (s *Server) completeLargeEvent(ctx context.Context, c *call, stored *model.FeedEvent, event *model.RefEvent) error {
-	target := c.claims.NewTarget(stored.Name)
+	target := c.Claims.NewTarget(stored.Name)
 	target.ID = stored.Repo
 	response, err := s.backend.ReadEvents(ctx, shardapi.EventsCall{Target: target, AfterSeq: event.Seq - 1, SkipsWait: true})
 	if code := status.GetCode(err); code == status.NotFound || code == status.Invalid {

@@ -28,8 +28,8 @@ func (s *Server) listRepositories(c *call) error {
 	}
 	// Without a namespace, a namespace token lists its own and the admin token lists all.
 	var prefix string
-	if namespace := cmp.Or(c.query.Get("namespace"), c.claims.Subject); namespace != "" {
-		if err := cmp.Or(markInvalid(api.ValidateNamespace(namespace)), c.claims.Authorize(auth.List, namespace)); err != nil {
+	if namespace := cmp.Or(c.query.Get("namespace"), c.Claims.Subject); namespace != "" {
+		if err := cmp.Or(markInvalid(api.ValidateNamespace(namespace)), c.Claims.Authorize(auth.List, namespace)); err != nil {
 			return err
 		}
 		prefix = namespace + "/"
@@ -52,7 +52,7 @@ func (s *Server) listRepositories(c *call) error {
 		return err
 	}
 	listed, err := s.backend.List(c.ctx, shardapi.ListRequest{
-		Token: c.claims.ID, Prefix: prefix, AfterName: afterName, Limit: limit + 1, Labels: c.query["label"], AllowsIncomplete: allowsIncomplete,
+		Token: c.Claims.ID, Prefix: prefix, AfterName: afterName, Limit: limit + 1, Labels: c.query["label"], AllowsIncomplete: allowsIncomplete,
 	})
 	if err != nil {
 		return err
@@ -84,12 +84,12 @@ func (s *Server) checkLabelFilter(labels []string) error {
 }
 
 func (s *Server) getNamespaceUsage(c *call) error {
-	usage, err := s.backend.GetUsage(c.ctx, c.subject, c.claims.ID)
+	usage, err := s.backend.GetUsage(c.ctx, c.Subject, c.Claims.ID)
 	if err != nil {
 		return err
 	}
 	return c.sendJSON(http.StatusOK, api.NamespaceUsage{
-		Namespace:        c.subject,
+		Namespace:        c.Subject,
 		DiskBytes:        usage.Live.DiskBytes + usage.Restorable.DiskBytes + usage.DeletedAncestors.DiskBytes,
 		Live:             api.Usage(usage.Live),
 		Restorable:       api.Usage(usage.Restorable),
@@ -105,8 +105,8 @@ func (s *Server) deleteNamespace(c *call) error {
 		return err
 	}
 	idempotency := c.getIdempotency()
-	deletion, err := recordOnce(s, c, c.subject, idempotency, func() (api.NamespaceDeletion, error) {
-		plan, err := recordOnce(s, c, c.subject, deriveIdempotency(idempotency, "plan"), func() (deletionPlan, error) { return s.planDeletion(c, isForced) })
+	deletion, err := recordOnce(s, c, c.Subject, idempotency, func() (api.NamespaceDeletion, error) {
+		plan, err := recordOnce(s, c, c.Subject, deriveIdempotency(idempotency, "plan"), func() (deletionPlan, error) { return s.planDeletion(c, isForced) })
 		if err != nil {
 			return api.NamespaceDeletion{}, err
 		}
@@ -147,7 +147,7 @@ type deletionPlan struct {
 
 func (s *Server) planDeletion(c *call, isForced bool) (deletionPlan, error) {
 	plan := deletionPlan{Repositories: map[string]model.RepoID{}}
-	request := shardapi.ListRequest{Token: c.claims.ID, Prefix: c.subject + "/", Limit: api.MaxPageSize + 1}
+	request := shardapi.ListRequest{Token: c.Claims.ID, Prefix: c.Subject + "/", Limit: api.MaxPageSize + 1}
 	for {
 		listed, err := s.backend.List(c.ctx, request)
 		if err != nil {
@@ -181,7 +181,7 @@ func (s *Server) executeDeletion(c *call, plan deletionPlan, template shardapi.C
 	for name, id := range plan.Repositories {
 		group.Go(func() error {
 			change := template
-			change.Target, change.Idempotency = c.addAuditRecord(c.claims.NewTarget(name)), deriveIdempotency(template.Idempotency, id.String())
+			change.Target, change.Idempotency = c.addAuditRecord(c.Claims.NewTarget(name)), deriveIdempotency(template.Idempotency, id.String())
 			change.Target.ID = id
 			err := s.backend.DeleteWithOptions(c.ctx, change)
 			mutex.Lock()

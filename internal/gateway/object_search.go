@@ -28,7 +28,7 @@ func (s *Server) searchObjects(c *call) error {
 	if err := cmp.Or(idError, markInvalid(limitError)); err != nil {
 		return err
 	}
-	prefix, cursor := c.subject+"/", c.query.Get("cursor")
+	prefix, cursor := c.Subject+"/", c.query.Get("cursor")
 	afterName, isKnownVersion := strings.CutPrefix(cursor, api.CursorPrefix)
 	if cursor != "" && (!isKnownVersion || api.ValidateName(afterName) != nil || !strings.HasPrefix(afterName, prefix)) {
 		return status.Errorf(status.Invalid, "cursor %.220q is not a next_cursor of this endpoint", cursor)
@@ -37,12 +37,12 @@ func (s *Server) searchObjects(c *call) error {
 		return status.Errorf(status.Unavailable, "the object search requires cluster version 5; finish upgrading every node")
 	}
 	listed, err := s.backend.List(c.ctx, shardapi.ListRequest{
-		Token: c.claims.ID, Prefix: prefix, AfterName: afterName, Limit: limit + 1, IncludesRestorable: true,
+		Token: c.Claims.ID, Prefix: prefix, AfterName: afterName, Limit: limit + 1, IncludesRestorable: true,
 	})
 	if err != nil {
 		return err
 	}
-	search := shardapi.ObjectSearchCall{IDs: ids, IncludesHidden: c.claims.CheckPermission(auth.Administer) == nil}
+	search := shardapi.ObjectSearchCall{IDs: ids, IncludesHidden: c.Claims.CheckPermission(auth.Administer) == nil}
 	for _, record := range listed.Repositories {
 		search.Names = append(search.Names, record.Name)
 	}

@@ -46,7 +46,7 @@ func (s *Server) forceRecover(c *call) error {
 // checkRecoveryID lets a load balancer exclude the nodes that a forced recovery has banned, which
 // may not know that: they can form a quorum among themselves.
 func (s *Server) checkRecoveryID(header http.Header) error {
-	if id := getField(header, api.RecoveryIDHeader); id != "" && id != api.NoRecoveryID && !s.config.Cluster.HasRecovery(id) {
+	if id := smarthttp.GetField(header, api.RecoveryIDHeader); id != "" && id != api.NoRecoveryID && !s.config.Cluster.HasRecovery(id) {
 		return status.Errorf(status.Unavailable, "%s is %.40q, but this node has taken no part in that recovery", api.RecoveryIDHeader, id)
 	}
 	return nil
@@ -54,7 +54,7 @@ func (s *Server) checkRecoveryID(header http.Header) error {
 
 // announceRecoveryID tells a health check, which has passed checkRecoveryID, of a later recovery than it has named.
 func (s *Server) announceRecoveryID(writer http.ResponseWriter, request *http.Request) {
-	if id := s.config.Cluster.GetRecoveryID(); id != "" && id != getField(request.Header, api.RecoveryIDHeader) {
+	if id := s.config.Cluster.GetRecoveryID(); id != "" && id != smarthttp.GetField(request.Header, api.RecoveryIDHeader) {
 		writer.Header().Set(api.RecoveryIDHeader, id)
 	}
 }
@@ -64,7 +64,7 @@ func (s *Server) announceRecoveryID(writer http.ResponseWriter, request *http.Re
 func writeRefusal(writer http.ResponseWriter, request *http.Request, err error) {
 	_, _, isGit := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery)
 	switch {
-	case getField(request.Header, api.RecoveryIDHeader) != "":
+	case smarthttp.GetField(request.Header, api.RecoveryIDHeader) != "":
 		http.Error(writer, err.Error(), http.StatusBadGateway)
 	case isGit:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)

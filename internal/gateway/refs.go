@@ -74,7 +74,7 @@ func (s *Server) pushRef(c *call, record *model.Repository, name string, input a
 		return ref, err
 	}
 	request.Updates, c.isRefUnchanged = []model.RefUpdate{update}, update.New == update.Old
-	result, err := s.backend.Push(c.ctx, request)
+	result, err := c.Push(c.ctx, request)
 	switch {
 	case err != nil:
 		return ref, err

@@ -18,7 +18,7 @@ import (
 const MaxTTLSeconds = 10 * 365 * 24 * 60 * 60
 
 func (s *Server) getRepository(c *call) error {
-	record, err := s.backend.Get(c.ctx, c.getTarget())
+	record, err := s.backend.Get(c.ctx, c.Target)
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (s *Server) updateRepository(c *call) error {
 	if settings == (model.RepoSettings{}) {
 		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only, deny_force_push, landing, max_bytes or labels")
 	}
-	record, err := s.backend.Update(c.trackReplay(), c.addAuditRecord(c.getTarget()), settings, c.getIdempotency())
+	record, err := s.backend.Update(c.trackReplay(), c.addAuditRecord(c.Target), settings, c.getIdempotency())
 	if err != nil {
 		return err
 	}
@@ -78,20 +78,20 @@ func (s *Server) deleteRepository(c *call) error {
 		if purges {
 			return status.Errorf(status.Invalid, "purge and if_unwritten exclude each other: if_unwritten already deletes without a restore window")
 		}
-		change := shardapi.ChangeCall{Target: c.addAuditRecord(c.getTarget()), Idempotency: c.getIdempotency(), RequiresUnwritten: true}
+		change := shardapi.ChangeCall{Target: c.addAuditRecord(c.Target), Idempotency: c.getIdempotency(), RequiresUnwritten: true}
 		return c.sendEmpty(http.StatusNoContent, s.backend.DeleteWithOptions(c.trackReplay(), change))
 	}
 	if !purges {
-		return c.sendEmpty(http.StatusNoContent, s.backend.Delete(c.trackReplay(), c.addAuditRecord(c.getTarget()), c.getIdempotency()))
+		return c.sendEmpty(http.StatusNoContent, s.backend.Delete(c.trackReplay(), c.addAuditRecord(c.Target), c.getIdempotency()))
 	}
-	if err := c.claims.CheckPermission(auth.Manage); err != nil {
+	if err := c.Claims.CheckPermission(auth.Manage); err != nil {
 		return err
 	}
-	return c.sendEmpty(http.StatusNoContent, s.backend.Purge(c.trackReplay(), c.addAuditRecord(c.getTarget()), c.getIdempotency()))
+	return c.sendEmpty(http.StatusNoContent, s.backend.Purge(c.trackReplay(), c.addAuditRecord(c.Target), c.getIdempotency()))
 }
 
 func (s *Server) restoreRepository(c *call) error {
-	if !c.expectedID.IsZero() {
+	if !c.Target.ID.IsZero() {
 		return status.Errorf(status.Invalid, "a restore does not take the header %s", api.RepositoryIDHeader)
 	}
 	var input api.RestoreRequest
@@ -101,7 +101,7 @@ func (s *Server) restoreRepository(c *call) error {
 	if err := validateTTL(input.TTLSeconds, MaxTTLSeconds); err != nil {
 		return err
 	}
-	record, err := s.backend.Restore(c.trackReplay(), c.addAuditRecord(c.getTarget()), input.TTLSeconds, c.getIdempotency())
+	record, err := s.backend.Restore(c.trackReplay(), c.addAuditRecord(c.Target), input.TTLSeconds, c.getIdempotency())
 	if err != nil {
 		return err
 	}
@@ -131,11 +131,11 @@ func convertLabels(labels map[string]string) (model.Labels, error) {
 }
 
 func (s *Server) getPlacement(c *call) error {
-	placement, err := s.backend.GetPlacement(c.ctx, c.getTarget())
+	placement, err := s.backend.GetPlacement(c.ctx, c.Target)
 	if err != nil {
 		return err
 	}
-	output := api.Placement{Shard: uint32(model.FindShard(c.subject, s.config.Directory.GetShardCount())), Owner: s.config.Directory.GetNodeName(placement.Owner)}
+	output := api.Placement{Shard: uint32(model.FindShard(c.Subject, s.config.Directory.GetShardCount())), Owner: s.config.Directory.GetNodeName(placement.Owner)}
 	for _, node := range placement.Replicas {
 		output.Replicas = append(output.Replicas, s.config.Directory.GetNodeName(node))
 	}
@@ -203,7 +203,7 @@ func parseNewDefaultBranch(text string) (string, error) {
 func (s *Server) parseUpdatedDefaultBranch(c *call, text string) (string, error) {
 	name, err := parseBranch("default_branch", text)
 	if refName := protocol.BranchPrefix + name; err == nil && protocol.FindMisleadingMeaning(refName) != "" {
-		ref, err := s.resolveField(c, c.getTarget().AsAuxiliary(), "default_branch", refName)
+		ref, err := s.resolveField(c, c.Target.AsAuxiliary(), "default_branch", refName)
 		if ref.Name == refName || err != nil && status.GetCode(err) != status.Invalid {
 			return name, err
 		}

@@ -7,8 +7,8 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/gateway/gitservice"
 	"gitfleet/internal/gateway/statuspage"
-	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 )
 
@@ -21,69 +21,66 @@ type route struct {
 	// the handler authorizes the subject that the request names.
 	permission auth.Permission
 	handler    func(*call) error
-	// class is nil for operator endpoints, which must answer on an overloaded node.
-	class   *scheduler.Queue
-	metrics *operationMetrics
+	class      *gitservice.WorkClass
 	// parameters lists the accepted query parameters, separated by spaces.
 	parameters string
 }
 
 func (s *Server) listRoutes() []route {
-	initial, content := s.admission.Initial, s.admission.Content
 	return []route{
-		{"POST", "/v1/repos", auth.Manage, s.createRepository, initial, catalogMetrics, ""},
-		{"GET", "/v1/repos", auth.List, s.listRepositories, content, catalogMetrics, "namespace prefix label allow_incomplete cursor limit"},
-		{"GET", repositoryPath, auth.Read, s.getRepository, initial, catalogMetrics, ""},
-		{"PATCH", repositoryPath, auth.Manage, s.updateRepository, initial, catalogMetrics, ""},
-		{"DELETE", repositoryPath, auth.Write, s.deleteRepository, initial, catalogMetrics, "purge if_unwritten"},
-		{"POST", repositoryPath + "/restore", auth.Manage, s.restoreRepository, initial, catalogMetrics, ""},
-		{"POST", repositoryPath + "/gc", auth.Manage, s.collectGarbage, content, adminMetrics, ""},
-		{"POST", repositoryPath + "/forks", auth.Fork, s.forkRepository, initial, forkMetrics, ""},
-		{"GET", repositoryPath + "/forks", auth.List, s.listForks, content, catalogMetrics, "cursor limit"},
-		{"GET", repositoryPath + "/placement", auth.Read, s.getPlacement, initial, catalogMetrics, ""},
-		{"GET", "/v1/namespaces/{namespace}", auth.List, s.getNamespaceUsage, content, catalogMetrics, ""},
-		{"GET", "/v1/namespaces/{namespace}/events", auth.List, s.streamNamespaceEvents, content, feedMetrics, "cursor"},
-		{"GET", "/v1/namespaces/{namespace}/audit", auth.Manage, s.listAuditRecords, content, catalogMetrics, "cursor limit"},
-		{"POST", objectSearchPath, auth.List, s.searchObjects, content, adminMetrics, "cursor limit"},
-		{"DELETE", "/v1/namespaces/{namespace}", auth.Manage, s.deleteNamespace, content, adminMetrics, "force purge"},
+		{"POST", "/v1/repos", auth.Manage, s.createRepository, gitservice.CatalogWork, ""},
+		{"GET", "/v1/repos", auth.List, s.listRepositories, gitservice.ListingWork, "namespace prefix label allow_incomplete cursor limit"},
+		{"GET", repositoryPath, auth.Read, s.getRepository, gitservice.CatalogWork, ""},
+		{"PATCH", repositoryPath, auth.Manage, s.updateRepository, gitservice.CatalogWork, ""},
+		{"DELETE", repositoryPath, auth.Write, s.deleteRepository, gitservice.DeletionWork, "purge if_unwritten"},
+		{"POST", repositoryPath + "/restore", auth.Manage, s.restoreRepository, gitservice.CatalogWork, ""},
+		{"POST", repositoryPath + "/gc", auth.Manage, s.collectGarbage, gitservice.CollectionWork, ""},
+		{"POST", repositoryPath + "/forks", auth.Fork, s.forkRepository, gitservice.ForkWork, ""},
+		{"GET", repositoryPath + "/forks", auth.List, s.listForks, gitservice.ListingWork, "cursor limit"},
+		{"GET", repositoryPath + "/placement", auth.Read, s.getPlacement, gitservice.CatalogWork, ""},
+		{"GET", "/v1/namespaces/{namespace}", auth.List, s.getNamespaceUsage, gitservice.ListingWork, ""},
+		{"GET", "/v1/namespaces/{namespace}/events", auth.List, s.streamNamespaceEvents, gitservice.FeedWork, "cursor"},
+		{"GET", "/v1/namespaces/{namespace}/audit", auth.Manage, s.listAuditRecords, gitservice.ListingWork, "cursor limit"},
+		{"POST", objectSearchPath, auth.List, s.searchObjects, gitservice.ScanWork, "cursor limit"},
+		{"DELETE", "/v1/namespaces/{namespace}", auth.Manage, s.deleteNamespace, gitservice.ScanWork, "force purge"},
 
-		{"GET", repositoryPath + "/refs", auth.Read, s.relayJSON("/refs"), content, contentMetrics, "prefix cursor limit"},
-		{"PUT", repositoryPath + "/refs/{ref...}", auth.Push, s.putRef, content, contentMetrics, ""},
-		{"DELETE", repositoryPath + "/refs/{ref...}", auth.Push, s.deleteRef, content, contentMetrics, "expected_id"},
-		{"POST", repositoryPath + "/merges", auth.Push, s.createMerge, content, contentMetrics, ""},
-		{"GET", repositoryPath + "/commits", auth.Read, s.relayJSON("/log"), content, contentMetrics, "ref first_parent cursor limit"},
-		{"POST", repositoryPath + "/commits", auth.Push, s.createCommit, content, contentMetrics, ""},
-		{"GET", repositoryPath + "/commits/{ref...}", auth.Read, s.getCommit, content, contentMetrics, ""},
-		{"GET", repositoryPath + "/tree", auth.Read, s.relayJSON("/tree"), content, contentMetrics, "recursive ref path cursor limit"},
-		{"GET", repositoryPath + "/raw", auth.Read, s.getRawFile, content, contentMetrics, "ref path"},
-		{"GET", repositoryPath + "/compare", auth.Read, s.relayJSON("/compare"), content, contentMetrics, "base head cursor limit"},
-		{"GET", repositoryPath + "/diff", auth.Read, s.getDiff, content, contentMetrics, "base head"},
-		{"GET", repositoryPath + "/search", auth.Read, s.relayJSON("/search"), content, contentMetrics, "q regex ignore_case ref path cursor limit"},
-		{"GET", repositoryPath + "/archive", auth.Read, s.getArchive, content, contentMetrics, "ref path prefix"},
-		{"GET", repositoryPath + "/events", auth.Read, s.streamEvents, content, feedMetrics, "cursor"},
+		{"GET", repositoryPath + "/refs", auth.Read, s.relayJSON("/refs"), gitservice.ContentWork, "prefix cursor limit"},
+		{"PUT", repositoryPath + "/refs/{ref...}", auth.Push, s.putRef, gitservice.ContentWork, ""},
+		{"DELETE", repositoryPath + "/refs/{ref...}", auth.Push, s.deleteRef, gitservice.ContentWork, "expected_id"},
+		{"POST", repositoryPath + "/merges", auth.Push, s.createMerge, gitservice.MergeWork, ""},
+		{"GET", repositoryPath + "/commits", auth.Read, s.relayJSON("/log"), gitservice.ContentWork, "ref first_parent cursor limit"},
+		{"POST", repositoryPath + "/commits", auth.Push, s.createCommit, gitservice.CommitWork, ""},
+		{"GET", repositoryPath + "/commits/{ref...}", auth.Read, s.getCommit, gitservice.ContentWork, ""},
+		{"GET", repositoryPath + "/tree", auth.Read, s.relayJSON("/tree"), gitservice.ContentWork, "recursive ref path cursor limit"},
+		{"GET", repositoryPath + "/raw", auth.Read, s.getRawFile, gitservice.ContentWork, "ref path"},
+		{"GET", repositoryPath + "/compare", auth.Read, s.relayJSON("/compare"), gitservice.ContentWork, "base head cursor limit"},
+		{"GET", repositoryPath + "/diff", auth.Read, s.getDiff, gitservice.ContentWork, "base head"},
+		{"GET", repositoryPath + "/search", auth.Read, s.relayJSON("/search"), gitservice.ContentWork, "q regex ignore_case ref path cursor limit"},
+		{"GET", repositoryPath + "/archive", auth.Read, s.getArchive, gitservice.ContentWork, "ref path prefix"},
+		{"GET", repositoryPath + "/events", auth.Read, s.streamEvents, gitservice.FeedWork, "cursor"},
 
-		{"POST", "/v1/tokens", auth.Manage, s.mintToken, initial, catalogMetrics, ""},
-		{"DELETE", "/v1/tokens/{id}", auth.Read, s.revokeToken, initial, catalogMetrics, "keep_derived"},
+		{"POST", "/v1/tokens", auth.Manage, s.mintToken, gitservice.CatalogWork, ""},
+		{"DELETE", "/v1/tokens/{id}", auth.Read, s.revokeToken, gitservice.CatalogWork, "keep_derived"},
 
-		{"POST", "/v1/backup/{operation}", auth.Administer, s.serveBackupCall, nil, backupMetrics, ""},
+		{"POST", "/v1/backup/{operation}", auth.Administer, s.serveBackupCall, gitservice.BackupWork, ""},
 
-		{"GET", "/v1/cluster", auth.Administer, s.getCluster, nil, adminMetrics, ""},
-		{"GET", "/v1/cluster/audit", auth.Administer, s.listAuditRecords, content, adminMetrics, "cursor limit"},
-		{"GET", "/v1/cluster/traffic", auth.Administer, s.getTraffic, nil, adminMetrics, ""},
-		{"POST", "/v1/cluster/nodes/{node}/drain", auth.Administer, s.drainNode, nil, adminMetrics, ""},
-		{"DELETE", "/v1/cluster/nodes/{node}", auth.Administer, s.removeNode, nil, adminMetrics, "accept_data_loss"},
-		{"POST", forceRecoverPath, auth.Administer, s.forceRecover, nil, adminMetrics, "lost accept_data_loss"},
-		{"POST", "/v1/cluster/shards/{shard}/recreate", auth.Administer, s.recreateShard, nil, adminMetrics, ""},
+		{"GET", "/v1/cluster", auth.Administer, s.getCluster, gitservice.RecoveryWork, ""},
+		{"GET", "/v1/cluster/audit", auth.Administer, s.listAuditRecords, gitservice.ScanWork, "cursor limit"},
+		{"GET", "/v1/cluster/traffic", auth.Administer, s.getTraffic, gitservice.RecoveryWork, ""},
+		{"POST", "/v1/cluster/nodes/{node}/drain", auth.Administer, s.drainNode, gitservice.OperatorWork, ""},
+		{"DELETE", "/v1/cluster/nodes/{node}", auth.Administer, s.removeNode, gitservice.OperatorWork, "accept_data_loss"},
+		{"POST", forceRecoverPath, auth.Administer, s.forceRecover, gitservice.RecoveryWork, "lost accept_data_loss"},
+		{"POST", "/v1/cluster/shards/{shard}/recreate", auth.Administer, s.recreateShard, gitservice.RecoveryWork, ""},
 	}
 }
 
 func (s *Server) newMux() *http.ServeMux {
 	mux := s.newMonitorMux()
 	methodsByPath := map[string][]string{}
-	profiles := route{"GET", "/debug/pprof/{profile...}", auth.Administer, s.serveProfile, nil, adminMetrics, "seconds debug gc worker"}
+	profiles := route{"GET", "/debug/pprof/{profile...}", auth.Administer, s.serveProfile, gitservice.RecoveryWork, "seconds debug gc worker"}
 	for _, route := range append(s.listRoutes(), profiles) {
 		mux.HandleFunc(route.method+" "+route.path, func(writer http.ResponseWriter, request *http.Request) {
-			s.serveCall(writer, request, route.metrics, func(c *call) error { return s.serveAuditedRoute(c, &route) })
+			s.serveCall(writer, request, route.class, func(c *call) error { return s.serveAuditedRoute(c, &route) })
 		})
 		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
 	}
@@ -106,8 +103,8 @@ func (s *Server) newMux() *http.ServeMux {
 
 func (s *Server) newErrorHandler(getError func(*call) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		s.admission.PaceRejection(request.Context())
-		s.serveCall(writer, request, adminMetrics, getError)
+		s.git.Admission.PaceRejection(request.Context())
+		s.serveCall(writer, request, gitservice.OperatorWork, getError)
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package gateway is the HTTP server of a node: Git smart HTTP, the REST API, metrics and
 // the status page. It keeps no repository state, so any node serves any request.
 //
-// The subpackages hold the other work that faces a client: the HTTP server, smart HTTP, tokens,
-// admission control and the streaming of packs.
+// The subpackages hold the other work that faces a client: the HTTP server, smart HTTP, the Git service,
+// tokens, admission control and the streaming of packs.
 package gateway
 
 import (
@@ -18,6 +18,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/gateway/gitservice"
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/gateway/smarthttp"
@@ -86,8 +87,7 @@ type Server struct {
 	config    Config
 	backend   shardapi.Backend
 	authority *auth.Authority
-	admission *admission.Controller
-	git       *smarthttp.Service
+	git       *gitservice.Service
 	mux       *http.ServeMux
 	http      *httpserver.Server
 	// stopping ends when Shutdown starts. Ref feeds would otherwise never finish.
@@ -101,19 +101,21 @@ type Server struct {
 // New returns a server and registers its internal methods on config.Network.
 func New(config Config) (*Server, error) {
 	config.PublicURL = strings.TrimRight(config.PublicURL, "/")
-	s := &Server{config: config, backend: config.Backend, authority: config.Authority, admission: admission.NewController(config.TemporaryDirectory)}
+	s := &Server{config: config, backend: config.Backend, authority: config.Authority}
 	s.stopping, s.stopFeeds = context.WithCancel(context.Background())
 	s.running, s.stopRunning = context.WithCancel(context.Background())
 	tlsConfig, err := newTLSConfig(s.stopping, config.TLSCertificateFile, config.TLSKeyFile)
 	if err != nil {
 		return nil, err
 	}
-	s.git = &smarthttp.Service{Backend: s.backend, Directory: config.Directory, Authority: s.authority, Admission: s.admission, Extents: config.Extents, Streamer: config.Streamer}
-	s.git.MaxRepositoryBytes = config.MaxRepositoryBytes
+	s.git = &gitservice.Service{
+		Backend: s.backend, Directory: config.Directory, Authority: s.authority, Admission: admission.NewController(config.TemporaryDirectory),
+		Extents: config.Extents, Streamer: config.Streamer, GetFault: config.Network.GetFault, MaxRepositoryBytes: config.MaxRepositoryBytes,
+	}
 	s.mux = s.newMux()
 	s.http = httpserver.New(httpserver.Config{
 		Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout, IdleTimeout: config.IdleTimeout,
-		MaxConnections: connlimit.GetClientLimit(), ConnectionFilter: connectionFilter{s.admission},
+		MaxConnections: connlimit.GetClientLimit(), ConnectionFilter: connectionFilter{s.git.Admission},
 		EvictionResponse: selectEvictionResponse, IsDirect: isDirectRequest, EvictionGrace: evictionGrace,
 	})
 	shardapi.GetRequestCounters.Handle(config.Network.Mux(), s.encodeLocalTraffic)
@@ -140,7 +142,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if operation, name, ok := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery); ok {
-		s.adaptGitRequest(writer, request, operation, name)
+		s.serveGit(writer, request, operation, name)
 		return
 	}
 	if name, ok := matchUploadArchive(request); ok {

@@ -15,6 +15,8 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/gateway/gitservice"
+	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/timeline"
 )
@@ -41,21 +43,14 @@ type operationMetrics struct {
 	serverErrorCount atomic.Uint64
 }
 
-func newOperationMetrics(name string) *operationMetrics {
-	return &operationMetrics{name: name, latency: latencyHistograms.WithLabelValues(name).(prometheus.Histogram)}
-}
-
-var (
-	advertiseMetrics = newOperationMetrics("advertise")
-	fetchMetrics     = newOperationMetrics("fetch")
-	pushMetrics      = newOperationMetrics("push")
-	forkMetrics      = newOperationMetrics("fork")
-	catalogMetrics   = newOperationMetrics("catalog")
-	contentMetrics   = newOperationMetrics("content")
-	feedMetrics      = newOperationMetrics("feed")
-	backupMetrics    = newOperationMetrics("backup")
-	adminMetrics     = newOperationMetrics("admin")
-)
+// metricsByOperation has the series of each gitservice.WorkClass.Operation.
+var metricsByOperation = func() map[string]*operationMetrics {
+	metrics := map[string]*operationMetrics{}
+	for _, name := range append(trafficOperations, "feed", "backup", "admin") {
+		metrics[name] = &operationMetrics{name: name, latency: latencyHistograms.WithLabelValues(name).(prometheus.Histogram)}
+	}
+	return metrics
+}()
 
 // Failures are logged at a bounded rate, because an overloaded node refuses thousands of
 // requests a second. Client errors cannot use up the rate of server errors.
@@ -82,36 +77,41 @@ type requestRecord struct {
 	config       *Config
 	method, path string
 	// repository is the name in the path, which may be empty or invalid.
-	repository      string
-	remoteAddress   string
-	metrics         *operationMetrics
-	start           time.Time
-	id              string
-	tokenID         model.TokenID
-	isAuthenticated bool
-	statusCode      int
-	// rejection is smarthttp.Request.Rejection.
-	rejection string
+	repository    string
+	remoteAddress string
+	// class selects the metrics.
+	class      *gitservice.WorkClass
+	call       *gitservice.Call
+	start      time.Time
+	id         string
+	statusCode int
+}
+
+func (s *Server) newRequestRecord(request *http.Request, class *gitservice.WorkClass, call *gitservice.Call) requestRecord {
+	return requestRecord{
+		config: &s.config, method: request.Method, path: request.URL.Path, remoteAddress: request.RemoteAddr, class: class, call: call,
+		id: smarthttp.GetField(request.Header, api.RequestIDHeader), start: time.Now(), statusCode: http.StatusOK,
+	}
 }
 
 // recordOutcome records the request. A fast success is logged only at the debug level.
 func (r *requestRecord) recordOutcome(ctx *timeline.Timeline, err error) {
-	duration := time.Since(r.start)
-	r.metrics.latency.Observe(duration.Seconds())
+	duration, metrics := time.Since(r.start), metricsByOperation[r.class.Operation]
+	metrics.latency.Observe(duration.Seconds())
 	level := slog.LevelDebug
 	if err != nil {
-		errorCounters.WithLabelValues(r.metrics.name, strconv.Itoa(r.statusCode)).Inc()
+		errorCounters.WithLabelValues(metrics.name, strconv.Itoa(r.statusCode)).Inc()
 		isClientError := r.statusCode/100 == 4 || ctx.Err() != nil
 		if !isClientError || r.statusCode == http.StatusTooManyRequests {
-			r.metrics.serverErrorCount.Add(1)
+			metrics.serverErrorCount.Add(1)
 		}
 		if isClientError && clientErrorLogLimiter.Allow() {
 			level = slog.LevelInfo
 		} else if !isClientError && serverErrorLogLimiter.Allow() {
 			level = slog.LevelWarn
 		}
-	} else if duration >= r.config.SlowRequestThreshold && r.metrics != feedMetrics && slowRequestLogLimiter.Allow() ||
-		r.rejection != "" && rejectionLogLimiter.Allow() {
+	} else if duration >= r.config.SlowRequestThreshold && !r.class.IsFeed && slowRequestLogLimiter.Allow() ||
+		r.call.Rejection != "" && rejectionLogLimiter.Allow() {
 		level = slog.LevelInfo
 	}
 	if !slog.Default().Enabled(ctx, level) {
@@ -127,13 +127,13 @@ func (r *requestRecord) recordOutcome(ctx *timeline.Timeline, err error) {
 	if spans := ctx.ListStages(); len(spans) > 0 {
 		attributes = append(attributes, "stages", spans.String())
 	}
-	if r.isAuthenticated {
-		attributes = append(attributes, "token_id", formatTokenID(r.tokenID))
+	if r.call.Claims.Scope != 0 {
+		attributes = append(attributes, "token_id", formatTokenID(r.call.Claims.ID))
 	}
 	if err != nil {
 		attributes = append(attributes, "error", auth.RedactTokens(err.Error()))
-	} else if r.rejection != "" {
-		attributes = append(attributes, "error", auth.RedactTokens(r.rejection))
+	} else if r.call.Rejection != "" {
+		attributes = append(attributes, "error", auth.RedactTokens(r.call.Rejection))
 	}
 	slog.Log(ctx, level, "request", attributes...)
 }

@@ -37,7 +37,7 @@ func (s *Server) checkTokenOptions(c *call, options tokenOptions) error {
 		return status.Errorf(status.Invalid, "read_repos has %d names: expected at most %d", len(options.readRepos), api.MaxReadRepoCount)
 	}
 	for _, name := range options.readRepos {
-		if err := cmp.Or(markInvalid(api.ValidateName(name)), c.claims.Authorize(auth.Read, name)); err != nil {
+		if err := cmp.Or(markInvalid(api.ValidateName(name)), c.Claims.Authorize(auth.Read, name)); err != nil {
 			return status.Errorf(status.GetCode(err), "read_repos: %v", err)
 		}
 	}
@@ -53,7 +53,7 @@ func (s *Server) resolveReadRepos(c *call, options tokenOptions) ([]model.RepoID
 	var group errgroup.Group
 	for index, name := range options.readRepos {
 		group.Go(func() error {
-			record, err := s.backend.Get(c.ctx, c.claims.NewTarget(name))
+			record, err := s.backend.Get(c.ctx, c.Claims.NewTarget(name))
 			if err != nil {
 				return status.Errorf(status.GetCode(err), "read_repos: %v", err)
 			}
@@ -121,7 +121,7 @@ func (s *Server) commitClaims(c *call, claims auth.Claims, options tokenOptions)
 		return claims, err
 	}
 	options.applyToClaims(&claims, readRepoIDs)
-	target := c.addAuditRecord(c.claims.NewTarget(claims.Subject))
+	target := c.addAuditRecord(c.Claims.NewTarget(claims.Subject))
 	if audit := target.Audit; audit != nil {
 		audit.IssuedTokenID = claims.ID
 		if claims.Scope == auth.RepositoryScope {
@@ -140,7 +140,7 @@ func (s *Server) commitClaims(c *call, claims auth.Claims, options tokenOptions)
 // Otherwise a slowly sent request would exchange a token of a leaked secret for one of the new secret.
 func (s *Server) issueToken(c *call, claims auth.Claims) (string, error) {
 	issued := s.authority.Sign(claims)
-	if err := c.confirmTokenKey(); err != nil {
+	if err := c.ConfirmTokenKey(c.ctx); err != nil {
 		return "", err
 	}
 	c.issuedToken = claims.ID
@@ -155,7 +155,7 @@ func (s *Server) buildClaims(c *call, input *api.TokenRequest) (auth.Claims, err
 	if err != nil {
 		return auth.Claims{}, err
 	}
-	claims := auth.Claims{ExpiresAt: c.claims.LimitExpiry(issuedAt, lifetime), KeyID: s.authority.GetActiveKeyID()}
+	claims := auth.Claims{ExpiresAt: c.Claims.LimitExpiry(issuedAt, lifetime), KeyID: s.authority.GetActiveKeyID()}
 	if (input.Repo == "") == (input.Namespace == "") {
 		return claims, status.Errorf(status.Invalid, "exactly one of the fields repo and namespace is required")
 	}
@@ -164,11 +164,11 @@ func (s *Server) buildClaims(c *call, input *api.TokenRequest) (auth.Claims, err
 	}
 	if input.Namespace != "" {
 		claims.Scope, claims.Subject, claims.ID = auth.NamespaceScope, input.Namespace, model.NewTokenID(model.SystemShard)
-		err := cmp.Or(markInvalid(api.ValidateNamespace(input.Namespace)), c.claims.CheckPermission(auth.Administer), s.authority.BindToCluster(&claims))
+		err := cmp.Or(markInvalid(api.ValidateNamespace(input.Namespace)), c.Claims.CheckPermission(auth.Administer), s.authority.BindToCluster(&claims))
 		return claims, err
 	}
 	claims.Scope, claims.Subject = auth.RepositoryScope, input.Repo
-	return claims, cmp.Or(markInvalid(api.ValidateName(input.Repo)), c.claims.Authorize(auth.Manage, input.Repo))
+	return claims, cmp.Or(markInvalid(api.ValidateName(input.Repo)), c.Claims.Authorize(auth.Manage, input.Repo))
 }
 
 // bindToRepository completes the claims of a repository token.
@@ -176,13 +176,13 @@ func (s *Server) bindToRepository(c *call, claims *auth.Claims) error {
 	if claims.Scope != auth.RepositoryScope {
 		return nil
 	}
-	record, err := s.backend.Get(c.ctx, c.claims.NewTarget(claims.Subject))
+	record, err := s.backend.Get(c.ctx, c.Claims.NewTarget(claims.Subject))
 	if err != nil {
 		return err
 	}
 	claims.Repo = record.State.ID
 	claims.ID = model.NewTokenID(record.State.ID.Shard())
-	claims.Family = c.claims.DeriveFamily()
+	claims.Family = c.Claims.DeriveFamily()
 	return nil
 }
 
@@ -193,9 +193,9 @@ func (s *Server) revokeToken(c *call) error {
 		return err
 	}
 	text := c.request.PathValue("id")
-	id, expiresAt := c.claims.ID, c.claims.ExpiresAt
+	id, expiresAt := c.Claims.ID, c.Claims.ExpiresAt
 	if text != "self" && text != id.String() {
-		if err := c.claims.CheckPermission(auth.Administer); err != nil {
+		if err := c.Claims.CheckPermission(auth.Administer); err != nil {
 			return err
 		}
 		decoded, err := hex.DecodeString(text)
@@ -212,11 +212,11 @@ func (s *Server) revokeToken(c *call) error {
 		return status.Errorf(status.Invalid, "the admin token cannot be revoked; replace it with `gitfleet secret rotate --admin-token-only`")
 	}
 	expiresAt += maxClockSkew.Milliseconds()
-	namespace := model.GetNamespace(c.claims.Subject) // That of the admin token is model.ClusterAuditLog.
+	namespace := model.GetNamespace(c.Claims.Subject) // That of the admin token is model.ClusterAuditLog.
 	if keepsDerived {
 		err = s.backend.RevokeToken(c.ctx, id, expiresAt, c.newAuditRecord(namespace))
 	} else {
-		err = s.backend.RevokeTokenAndDerived(c.ctx, id, expiresAt, id == c.claims.ID, c.newAuditRecord(namespace))
+		err = s.backend.RevokeTokenAndDerived(c.ctx, id, expiresAt, id == c.Claims.ID, c.newAuditRecord(namespace))
 	}
 	if classifyOutcome(err) == model.AuditUnknown && id.Shard() == model.SystemShard {
 		// The shard that stores the record may be the only one that has not revoked the token.

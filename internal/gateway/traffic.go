@@ -14,6 +14,9 @@ import (
 
 const trafficTimeout = 2 * time.Second
 
+// trafficOperations lists the operations that api.NodeTraffic reports.
+var trafficOperations = []string{"advertise", "fetch", "push", "fork", "catalog", "content"}
+
 var processStart = time.Now()
 
 // encodeLocalTraffic returns the api.NodeTraffic of this node.
@@ -21,7 +24,8 @@ func (s *Server) encodeLocalTraffic(context.Context, *actorapi.Empty) (*actorapi
 	node := api.NodeTraffic{
 		ID: s.config.Network.Self().String(), UptimeSeconds: time.Since(processStart).Seconds(), Operations: map[string]api.OperationTraffic{},
 	}
-	for _, metrics := range []*operationMetrics{advertiseMetrics, fetchMetrics, pushMetrics, forkMetrics, catalogMetrics, contentMetrics} {
+	for _, name := range trafficOperations {
+		metrics := metricsByOperation[name]
 		var sample dto.Metric
 		if err := metrics.latency.Write(&sample); err != nil {
 			return nil, err

@@ -19,7 +19,7 @@ func matchUploadArchive(request *http.Request) (name string, ok bool) {
 // refuseUploadArchive answers within the protocol, because Git does not display the body of a failed POST.
 // The answer depends only on the URL, so it needs no token.
 func (s *Server) refuseUploadArchive(writer http.ResponseWriter, request *http.Request, name string) {
-	s.admission.PaceRejection(request.Context())
+	s.git.Admission.PaceRejection(request.Context())
 	message := fmt.Sprintf("ERR git archive --remote is not served: download a tar.gz with GET %.500s/v1/repos/%s/archive?ref=REF", s.getBaseURL(request), name)
 	writer.Header().Set("Content-Type", "application/x-git-upload-archive-result")
 	_, _ = writer.Write(pktline.AppendFlush(pktline.AppendLine(nil, message))) // The client is gone if this fails.

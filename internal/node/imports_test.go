@@ -65,3 +65,16 @@ func TestImports_separateThePartsOfAShard(t *testing.T) {
 		}
 	}
 }
+
+func TestImports_separateTheGitServiceFromItsTransports(t *testing.T) {
+	imports := listImports(t, "Imports", "./gateway/...")
+	for name, forbidden := range map[string][]string{
+		"gateway/gitservice": {"net/http", "gateway/httpserver", "gateway/smarthttp"},
+		"gateway/smarthttp":  {"gateway/admission", "gateway/packstream", "storage/filestore"},
+	} {
+		require.NotEmpty(t, imports[name], name)
+		for _, imported := range forbidden {
+			require.NotContains(t, imports[name], imported, name)
+		}
+	}
+}

@@ -34,11 +34,6 @@ func (a *Authority) isValidAt(token string, unixMilliseconds int64) bool {
 	return err == nil
 }
 
-// VerifyAgain is Verify for the token of a request that has been authenticated. It fails only if the token has certainly expired since.
-func (a *Authority) VerifyAgain(token string) (Claims, error) {
-	return a.Verify(token, time.UnixMilli(a.Clock.GetEarliest()))
-}
-
 // ReadIssueTime returns the time from which the lifetime of a new token counts, in Unix milliseconds. It needs
 // a precise time, because a token that is valid for longer than MaxLifetime would outlast its revocation.
 func (a *Authority) ReadIssueTime(ctx context.Context) (int64, error) {

@@ -3,6 +3,7 @@ package auth
 import (
 	"context"
 	"errors"
+	"time"
 
 	"gitfleet/internal/support/status"
 )
@@ -30,15 +31,14 @@ func (a *Authority) AuthenticateToken(ctx context.Context, token string) (Claims
 	return a.authenticateNow(ctx, token)
 }
 
-// ConfirmTokenKey fails if the key of the token in the Authorization header of an authenticated request has expired
+// ConfirmTokenKey fails if the key of the token of an authenticated request has expired
 // since, or may have. It follows the end of the body, which the client can delay. It ignores the token's own expiry.
-func (a *Authority) ConfirmTokenKey(ctx context.Context, authorization string) error {
+func (a *Authority) ConfirmTokenKey(ctx context.Context, token string) error {
 	if a.ConfirmKeys != nil {
 		if _, err := a.ConfirmKeys(ctx); err != nil {
 			return err
 		}
 	}
-	token, _ := ParseAuthorization(authorization)
 	if trusted := a.keys.Load().trusted; trusted != nil && !trusted.hasUsableKey(token) {
 		return errOutdatedKeys
 	}
@@ -49,6 +49,6 @@ func (a *Authority) ConfirmTokenKey(ctx context.Context, authorization string) e
 }
 
 func (a *Authority) hasUsableKey(token string) bool {
-	_, err := a.VerifyAgain(token)
+	_, err := a.Verify(token, time.UnixMilli(a.Clock.GetEarliest()))
 	return !errors.Is(err, ErrInvalidToken)
 }

@@ -28,7 +28,7 @@ func TestAuthority_ConfirmTokenKey_dependsOnlyOnTheKey(t *testing.T) {
 			authority.SetKeys(test.confirmedKeys)
 			return true, nil
 		}
-		require.Equal(t, test.expectedErr, authority.ConfirmTokenKey(t.Context(), "Bearer "+expiredToken), name)
+		require.Equal(t, test.expectedErr, authority.ConfirmTokenKey(t.Context(), expiredToken), name)
 	}
 }
 

@@ -35,11 +35,11 @@ func echoesTag(userAgent string) bool {
 
 // encodeEcho sets the options that describe advertisement, which answers r.
 func (r *Request) encodeEcho(advertisement *shardapi.Advertisement, options *protocol.ReceivePackOptions) {
-	switch isStamped := !r.Stamp.IsZero(); {
-	case !echoesTag(r.UserAgent):
+	switch isStamped := !r.stamp.IsZero(); {
+	case !echoesTag(r.userAgent):
 		options.NamesAgent = isStamped
 	case isStamped:
-		options.OmitsStatusV2, options.NamesAgent = true, r.Stamp.GetTag() == model.TagOffered
+		options.OmitsStatusV2, options.NamesAgent = true, r.stamp.GetTag() == model.TagOffered
 	default:
 		options.NamesAgent, options.OmitsFormat = advertisement.AllowsMarker, advertisement.Tag == model.TagOmitted
 	}
@@ -47,7 +47,7 @@ func (r *Request) encodeEcho(advertisement *shardapi.Advertisement, options *pro
 
 // hasOmittedStatusV2 reports whether commands comes from git, and follows an advertisement without ReportStatusV2.
 func (r *Request) hasOmittedStatusV2(commands *protocol.PushRequest) bool {
-	return commands.NamesFormat && !commands.ReportsOptions && echoesTag(r.UserAgent)
+	return commands.NamesFormat && !commands.ReportsOptions && echoesTag(r.userAgent)
 }
 
 func decodeTag(isOffered bool) model.AdvertisementTag {
@@ -60,10 +60,10 @@ func decodeTag(isOffered bool) model.AdvertisementTag {
 // decodeEcho sets the fields of push that commands shows. If it contradicts the advertisement on the connection of r,
 // a proxy shares that connection between clients, and push counts as resent.
 func (r *Request) decodeEcho(commands *protocol.PushRequest, push *shardapi.PushRequest) {
-	if !r.Stamp.IsZero() || !r.mayBeResent && !r.isConnectionStamped {
+	if !r.stamp.IsZero() || !r.mayBeResent && !r.isConnectionStamped {
 		return
 	}
-	if !echoesTag(r.UserAgent) {
+	if !echoesTag(r.userAgent) {
 		push.IgnoresRedirect = commands.NamesAgent
 	} else if r.hasOmittedStatusV2(commands) {
 		push.IgnoresRedirect, push.Tag = true, decodeTag(commands.NamesAgent)
@@ -75,17 +75,10 @@ func (r *Request) decodeEcho(commands *protocol.PushRequest, push *shardapi.Push
 
 // decodeVersion4Echo is decodeEcho for cluster version 4.
 func (r *Request) decodeVersion4Echo(commands *protocol.PushRequest, push *shardapi.PushRequest) {
-	if !echoesTag(r.UserAgent) {
+	if !echoesTag(r.userAgent) {
 		return
 	}
 	if push.HasMarker = commands.NamesAgent; commands.Format == object.SHA1 {
 		push.Tag = decodeTag(commands.NamesFormat)
 	}
-}
-
-// appendReport gives git the options of its landings even if encodeEcho has omitted their capability. Git reads them anyway.
-func (e *exchange) appendReport(buffer []byte, commands *protocol.PushRequest, result *model.PushResult) []byte {
-	reported := *commands
-	reported.ReportsOptions = commands.ReportsOptions || e.request.hasOmittedStatusV2(commands)
-	return protocol.AppendPushReport(buffer, &reported, result)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/gateway/gitservice"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -23,28 +24,21 @@ func TestRequest_ClassifyPush_hidesOnlyTheFailureOfAPossibleCopy(t *testing.T) {
 		"new connection":          {push: Request{AcceptsPushResult: true, Connection: new(Connection)}, isRefusalHidden: true},
 		"after another name":      {push: Request{AcceptsPushResult: true, Connection: newConnection("a/c", "token")}, isRefusalHidden: true},
 		"after another token":     {push: Request{AcceptsPushResult: true, Connection: newConnection("a/b", "other")}, isRefusalHidden: true},
-		"forwarded":               {push: Request{IsForwarded: true, Connection: newConnection("a/b", "token")}, isRefusalHidden: true},
+		"forwarded":               {push: Request{isForwarded: true, Connection: newConnection("a/b", "token")}, isRefusalHidden: true},
 	} {
 		push := test.push
-		push.Operation, push.Name, push.Authorization = Push, "a/b", "token"
+		push.Operation, push.Name, push.authorization = Push, "a/b", "token"
 		push.ClassifyPush()
 		for _, code := range []status.Code{status.Overloaded, status.Unavailable, status.NotFound, status.Forbidden, status.Unauthenticated} {
-			require.Equal(t, test.isRefusalHidden, status.GetCode(push.ConvertRefusal(status.Errorf(code, "reason"))) == status.OutcomeUnknown, "%s, %s", name, code)
+			require.Equal(t, test.isRefusalHidden, status.GetCode(gitservice.ConvertRefusal(&push, status.Errorf(code, "reason"))) == status.OutcomeUnknown, "%s, %s", name, code)
 		}
-		require.NoError(t, push.checkReport(new(model.PushResult)), name)
-		for _, result := range []model.PushResult{{UnpackError: "reason"}, {Rejections: []string{"", "reason"}}} {
-			require.NoError(t, push.checkReport(&result), name)
-		}
-		push.ContentLength = model.MaxSmallPushBytes + 1
-		spoolErr := push.checkReport(&model.PushResult{UnpackError: "reason"})
-		require.Equal(t, test.isRefusalHidden, status.GetCode(spoolErr) == status.OutcomeUnknown, name)
 	}
 }
 
 func TestRequest_ClassifyPush_givesAnAdvertisementToOnePushAndItsProbe(t *testing.T) {
 	connection := &Connection{name: "a/b", authorization: "token", stamp: model.PushStamp{Repo: model.NewRepoID(1)}}
 	for index, contentLength := range []int64{4, -1, 100} {
-		push := Request{Operation: Push, Name: "a/b", Authorization: "token", AcceptsPushResult: true, Connection: connection, ContentLength: contentLength}
+		push := Request{Operation: Push, Name: "a/b", authorization: "token", AcceptsPushResult: true, Connection: connection, Input: gitservice.Input{Size: contentLength}}
 		push.ClassifyPush()
 		require.Equal(t, index == 2, push.mayBeResent)
 	}

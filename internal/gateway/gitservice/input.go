@@ -1,4 +1,4 @@
-package smarthttp
+package gitservice
 
 import (
 	"bufio"
@@ -10,6 +10,16 @@ import (
 
 	"gitfleet/internal/support/status"
 )
+
+// Input is the request of a fetch or push.
+type Input struct {
+	// Body may implement PausableBody.
+	Body io.Reader
+	// Size is that of Body, or UnknownSize.
+	Size int64
+	// Encoding is a value of HTTP's Content-Encoding.
+	Encoding string
+}
 
 // inflater holds the buffers of a gzip stream. Git compresses every fetch request above 1 KB.
 type inflater struct {
@@ -40,17 +50,17 @@ type decodedBody struct {
 }
 
 // decodeBody removes the content encoding, and reads nothing. The caller limits the size and releases the result.
-func (r *Request) decodeBody() (decodedBody, error) {
-	switch r.ContentEncoding {
+func (i Input) decodeBody() (decodedBody, error) {
+	switch i.Encoding {
 	case "", "identity":
-		return decodedBody{reader: r.Body, size: r.ContentLength}, nil
+		return decodedBody{reader: i.Body, size: i.Size}, nil
 	case "gzip", "x-gzip":
 		pooled := inflaters.Get().(*inflater)
-		pooled.source.Reset(r.Body)
+		pooled.source.Reset(i.Body)
 		pooled.hasHeader = false
-		return decodedBody{reader: pooled, size: -1, inflater: pooled}, nil
+		return decodedBody{reader: pooled, size: UnknownSize, inflater: pooled}, nil
 	}
-	return decodedBody{}, status.Errorf(status.Invalid, "Content-Encoding %.40q is not supported: expected gzip", r.ContentEncoding)
+	return decodedBody{}, status.Errorf(status.Invalid, "Content-Encoding %.40q is not supported: expected gzip", i.Encoding)
 }
 
 func (b decodedBody) release() {

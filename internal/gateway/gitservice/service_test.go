@@ -1,4 +1,4 @@
-package smarthttp
+package gitservice
 
 import (
 	"bytes"
@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/gateway/packstream"
@@ -38,24 +37,46 @@ func (b slowBackend) Push(context.Context, *shardapi.PushRequest) (*model.PushRe
 
 type responseRecorder struct {
 	bytes.Buffer
-	header *Header
+	hasBegun bool
 }
 
-func (r *responseRecorder) Begin(header Header) { r.header = &header }
+func (r *responseRecorder) Begin(int64, bool) { r.hasBegun = true }
 
-func (r *responseRecorder) HasBegun() bool { return r.header != nil }
+func (r *responseRecorder) HasBegun() bool { return r.hasBegun }
 
 func (r *responseRecorder) Flush() error { return nil }
 
 // inlineStreamer is created outside of synctest, because its caches keep goroutines.
 var inlineStreamer = packstream.New(new(chunkcache.Cache))
 
-func serveBody(t *testing.T, backend shardapi.Backend, request Request, body []byte) (*responseRecorder, error) {
-	service := Service{Backend: backend, Directory: new(transporttest.Cluster), Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir()), Streamer: inlineStreamer}
-	request.Name, request.Authorization = "team/app", "Bearer "+auth.DeriveAdminToken(nil)
-	request.ContentLength, request.Body = int64(len(body)), bytes.NewReader(body)
-	response := &responseRecorder{}
-	return response, service.Serve(t.Context(), &request, response)
+// testDelivery is the result of MayBeResent.
+type testDelivery bool
+
+func (d testDelivery) MayBeResent() bool { return bool(d) }
+
+func (testDelivery) IdentifyPush(*protocol.PushRequest, *shardapi.PushRequest) {}
+
+// admitCall returns a call with the admin token.
+func admitCall(t *testing.T, backend shardapi.Backend, class *WorkClass) *Call {
+	service := &Service{Backend: backend, Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir()), Streamer: inlineStreamer}
+	call := new(Call)
+	require.NoError(t, service.Authorize(t.Context(), Request{Class: class, Token: auth.DeriveAdminToken(nil), Permission: auth.Push, Subject: "team/app"}, call))
+	t.Cleanup(call.Release)
+	require.NoError(t, call.Admit(t.Context(), Load{}))
+	return call
+}
+
+func newInput(body []byte) Input { return Input{Body: bytes.NewReader(body), Size: int64(len(body))} }
+
+func servePush(t *testing.T, backend shardapi.Backend, body []byte) (*responseRecorder, error) {
+	response := new(responseRecorder)
+	return response, admitCall(t, backend, PushWork).ReceivePack(t.Context(), testDelivery(false), newInput(body), response)
+}
+
+func serveFetch(t *testing.T, backend shardapi.Backend, body []byte, encoding string) (*responseRecorder, error) {
+	input, response := newInput(body), new(responseRecorder)
+	input.Encoding = encoding
+	return response, admitCall(t, backend, FetchWork).UploadPack(t.Context(), FetchClient{}, input, response)
 }
 
 func encodeDeletions(count int) (body []byte) {
@@ -67,7 +88,7 @@ func encodeDeletions(count int) (body []byte) {
 	return pktline.AppendFlush(body)
 }
 
-func TestService_Serve_slowPush(t *testing.T) {
+func TestCall_slowPush(t *testing.T) {
 	body := encodeDeletions(model.MaxSmallPushBytes / 80)
 	keepalives := strings.Repeat(pktline.KeepalivePacket, 2)
 	for code, expectedText := range map[status.Code]string{
@@ -82,7 +103,7 @@ func TestService_Serve_slowPush(t *testing.T) {
 			if code != "" {
 				backend.err = status.Errorf(code, "reason")
 			}
-			response, err := serveBody(t, backend, Request{Operation: Push}, body)
+			response, err := servePush(t, backend, body)
 			rest, hasKeepalives := strings.CutPrefix(response.String(), keepalives)
 			require.True(t, hasKeepalives, code)
 			if expectedText == "" {
@@ -97,8 +118,8 @@ func TestService_Serve_slowPush(t *testing.T) {
 	}
 }
 
-func TestService_Serve_showsLimitsInGitOutput(t *testing.T) {
-	response, err := serveBody(t, nil, Request{Operation: Push}, encodeDeletions(protocol.MaxPushCommands+1))
+func TestCall_showsLimitsInGitOutput(t *testing.T) {
+	response, err := servePush(t, nil, encodeDeletions(protocol.MaxPushCommands+1))
 	require.NoError(t, err)
 	require.Contains(t, response.String(), "\x03the push was not applied")
 
@@ -107,27 +128,7 @@ func TestService_Serve_showsLimitsInGitOutput(t *testing.T) {
 	_, err = compressor.Write(make([]byte, protocol.MaxUploadRequestBytes+1))
 	require.NoError(t, err)
 	require.NoError(t, compressor.Close())
-	response, err = serveBody(t, nil, Request{Operation: Fetch, ContentEncoding: "gzip"}, compressed.Bytes())
+	response, err = serveFetch(t, nil, compressed.Bytes(), "gzip")
 	require.NoError(t, err)
 	require.Contains(t, response.String(), "ERR the fetch request exceeds the limit")
-}
-
-func TestMatchRoute(t *testing.T) {
-	for _, test := range []struct {
-		method, path, query string
-		operation           Operation
-		name                string
-	}{
-		{"GET", "/a/b.git/info/refs", "service=git-upload-pack", AdvertiseFetch, "a/b"},
-		{"GET", "/a/b/info/refs", "service=git-receive-pack", AdvertisePush, "a/b"},
-		{"GET", "/a/b.git/info/refs", "", DumbAdvertise, "a/b"},
-		{"POST", "/a/b.git//git-upload-pack", "", Fetch, "a/b"},
-		{"POST", "/a/b/git-receive-pack", "", Push, "a/b"},
-		{"GET", "/v1/repos/info/refs", "service=git-upload-pack", AdvertiseFetch, "v1/repos"},
-		{"GET", "/v1/repos/a/info/refs", "", 0, ""},
-		{"GET", "/v1/repos/a/git-upload-pack", "", 0, ""},
-	} {
-		operation, name, ok := MatchRoute(test.method, test.path, test.query)
-		require.Equal(t, []any{test.operation, test.name, test.name != ""}, []any{operation, name, ok}, test.path)
-	}
 }

@@ -1,4 +1,4 @@
-package smarthttp
+package gitservice
 
 import (
 	"cmp"
@@ -20,11 +20,11 @@ var (
 	refRejections   = rejectionCounters.WithLabelValues("ref")
 )
 
-func (e *exchange) recordRejection(result *model.PushResult) {
-	e.request.Rejection = result.UnpackError
+func (e *pushExchange) recordRejection(result *model.PushResult) {
+	e.Rejection = result.UnpackError
 	for _, reason := range result.Rejections {
 		if reason != protocol.AtomicReason {
-			e.request.Rejection = cmp.Or(e.request.Rejection, reason)
+			e.Rejection = cmp.Or(e.Rejection, reason)
 		}
 	}
 	switch {
@@ -32,7 +32,7 @@ func (e *exchange) recordRejection(result *model.PushResult) {
 		packRejections.Inc()
 	case slices.Contains(result.Rejections, protocol.StaleReason):
 		staleRejections.Inc()
-	case e.request.Rejection != "":
+	case e.Rejection != "":
 		refRejections.Inc()
 	}
 }

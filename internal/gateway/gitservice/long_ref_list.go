@@ -1,4 +1,4 @@
-package smarthttp
+package gitservice
 
 import (
 	"context"
@@ -17,15 +17,14 @@ import (
 const encodingCostFactor = 2
 
 // sendRefList sends what write encodes from the refs of list.
-func (e *exchange) sendRefList(ctx context.Context, header Header, list *model.RefList, write func(io.Writer, protocol.Refs) error) error {
-	if err := e.reservation.BeginTransfer(ctx, int64(list.Msgsize())); err != nil {
+func (e exchange) sendRefList(ctx context.Context, list *model.RefList, write func(io.Writer, protocol.Refs) error) error {
+	if err := e.Reservation.BeginTransfer(ctx, int64(list.Msgsize())); err != nil {
 		return err
 	}
-	output := slotWriter{e.response, limiter.FindSlot(e.response)}
-	output.slot.BeginTransfer(e.target.Name)
+	output := slotWriter{e.output, limiter.FindSlot(e.output)}
+	output.slot.BeginTransfer(e.Target.Name)
 	defer output.slot.Release()
-	header.ContentLength = -1
-	e.response.Begin(header)
+	e.output.Begin(UnknownSize, false)
 	if list.Omitted {
 		return write(output, layer.ImportRuns(list.Runs))
 	}
@@ -44,8 +43,8 @@ func (w slotWriter) Write(chunk []byte) (int, error) {
 }
 
 // sendDeferredList answers an ls-refs request that the owner has left to this gateway.
-func (e *exchange) sendDeferredList(ctx context.Context, body []byte) error {
-	advertisement, err := e.Backend.Advertise(ctx, e.target.AsAuxiliary(), nil, 0)
+func (e exchange) sendDeferredList(ctx context.Context, body []byte) error {
+	advertisement, err := e.Backend.Advertise(ctx, e.Target.AsAuxiliary(), nil, 0)
 	if err != nil {
 		return err
 	}
@@ -53,7 +52,7 @@ func (e *exchange) sendDeferredList(ctx context.Context, body []byte) error {
 	if err := request.Parse(body, advertisement.Format, true); err != nil {
 		return err
 	}
-	return e.sendRefList(ctx, Header{ContentType: fetchResultType}, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
+	return e.sendRefList(ctx, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
 		return protocol.NewRefListing(&request, refs, advertisement.DefaultBranch).WriteChunks(output)
 	})
 }

@@ -1,7 +1,6 @@
-package smarthttp
+package gitservice
 
 import (
-	"bytes"
 	"context"
 	"runtime"
 	"testing"
@@ -10,9 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/cluster/transport/transporttest"
-	"gitfleet/internal/gateway/admission"
-	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -38,18 +34,15 @@ func (r *hookedResponse) Write(data []byte) (int, error) {
 	return r.responseRecorder.Write(data)
 }
 
-func TestService_Serve_dropsRequestBodyBeforeSendingAListing(t *testing.T) {
+func TestCall_UploadPack_dropsRequestBodyBeforeSendingAListing(t *testing.T) {
 	const bodyBytes = 1 << 20
 	backend := &listingBackend{}
-	service := Service{Backend: backend, Directory: new(transporttest.Cluster), Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir())}
-	request := Request{Operation: Fetch, Name: "team/app", Authorization: "Bearer " + auth.DeriveAdminToken(nil)}
-	request.ContentLength, request.Body = bodyBytes, bytes.NewReader(make([]byte, bodyBytes))
 	response := &hookedResponse{beforeWrite: func() {
 		require.Eventually(t, func() bool {
 			runtime.GC()
 			return backend.body.Value() == nil
 		}, 20*time.Second, time.Millisecond)
 	}}
-	require.NoError(t, service.Serve(t.Context(), &request, response))
+	require.NoError(t, admitCall(t, backend, FetchWork).UploadPack(t.Context(), FetchClient{}, newInput(make([]byte, bodyBytes)), response))
 	require.Equal(t, "0000", response.String())
 }

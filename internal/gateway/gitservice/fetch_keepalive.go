@@ -1,4 +1,4 @@
-package smarthttp
+package gitservice
 
 import (
 	"bytes"
@@ -18,9 +18,9 @@ import (
 const fetchKeepaliveInterval = time.Second
 
 // startKeepalives keeps the connection of a slow fetch from being idle. The caller must not use
-// e.response until it has called stop, which may be repeated. It returns nil, or the prefix with
+// e.output until it has called stop, which may be repeated. It returns nil, or the prefix with
 // which the response has begun.
-func (e *exchange) startKeepalives(ctx context.Context, call shardapi.FetchCall) (stop func() (sentPrefix []byte)) {
+func (e exchange) startKeepalives(ctx context.Context, call shardapi.FetchCall) (stop func() (sentPrefix []byte)) {
 	ctx, cancel := context.WithCancel(ctx)
 	var sentPrefix []byte
 	var running sync.WaitGroup
@@ -40,7 +40,7 @@ func (e *exchange) startKeepalives(ctx context.Context, call shardapi.FetchCall)
 
 // sendKeepalives runs until ctx ends. A keepalive is valid only where the pack is expected, so
 // it first asks the owner for the lines that precede the pack, which need no plan.
-func (e *exchange) sendKeepalives(ctx context.Context, call shardapi.FetchCall) (sentPrefix []byte) {
+func (e exchange) sendKeepalives(ctx context.Context, call shardapi.FetchCall) (sentPrefix []byte) {
 	call.OmitsPack = true
 	negotiated, err := e.Backend.Fetch(ctx, call)
 	backoff := wait.Backoff{Initial: time.Second, Max: keepaliveInterval}
@@ -50,26 +50,26 @@ func (e *exchange) sendKeepalives(ctx context.Context, call shardapi.FetchCall) 
 	if err != nil || !negotiated.SideBand {
 		return nil
 	}
-	e.response.Begin(Header{ContentType: fetchResultType, ContentLength: -1})
-	_, _ = e.response.Write(negotiated.Prefix)
+	e.output.Begin(UnknownSize, false)
+	_, _ = e.output.Write(negotiated.Prefix)
 	for isWaiting := true; isWaiting; isWaiting = wait.Sleep(ctx, fetchKeepaliveInterval) {
 		// A failed write recurs in the rest of the response.
-		_, _ = io.WriteString(e.response, pktline.KeepalivePacket)
-		_ = e.response.Flush()
+		_, _ = io.WriteString(e.output, pktline.KeepalivePacket)
+		_ = e.output.Flush()
 	}
 	return negotiated.Prefix
 }
 
 // finishSlowFetch continues a response that has begun with sentPrefix, given the outcome of planning.
-func (e *exchange) finishSlowFetch(sentPrefix []byte, result *actorapi.FetchResponse, stream *packstream.Stream, replan packstream.ReplanFunc, err error) error {
+func (e exchange) finishSlowFetch(sentPrefix []byte, result *actorapi.FetchResponse, stream *packstream.Stream, replan packstream.ReplanFunc, err error) error {
 	if err == nil && (stream == nil || !bytes.HasPrefix(result.Prefix, sentPrefix)) {
 		err = packstream.ErrPlanChanged
 	}
 	if err != nil {
 		// The error aborts the connection, after Git has received its text.
-		_, _ = e.response.Write(pktline.AppendBand(nil, pktline.ErrorBand, []byte("the fetch failed: "+err.Error()+"\n")))
-		_ = e.response.Flush()
+		_, _ = e.output.Write(pktline.AppendBand(nil, pktline.ErrorBand, []byte("the fetch failed: "+err.Error()+"\n")))
+		_ = e.output.Flush()
 		return err
 	}
-	return writeFetchResult(e.response, &actorapi.FetchResponse{Prefix: result.Prefix[len(sentPrefix):], SideBand: true}, stream, replan)
+	return writeFetchResult(e.output, &actorapi.FetchResponse{Prefix: result.Prefix[len(sentPrefix):], SideBand: true}, stream, replan)
 }

@@ -1,8 +1,7 @@
-package smarthttp
+package gitservice
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -13,7 +12,6 @@ import (
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
 )
@@ -23,7 +21,7 @@ const (
 	notAppliedPrefix  = "the push was not applied: "
 )
 
-// PausableBody is an optional interface of Request.Body. When the commands of a push fill Git's
+// PausableBody is an optional interface of Input.Body. When the commands of a push fill Git's
 // buffer, Git sends them and only then computes the pack, which can take minutes.
 type PausableBody interface {
 	// AllowLongPause selects a longer read timeout, or restores the usual one.
@@ -37,21 +35,21 @@ func allowLongPause(body io.Reader, isAllowed bool) {
 }
 
 // serveLargePush serves a push whose commands or pack exceed model.MaxSmallPushBytes. Its body is prefix followed by rest.
-func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Reader) error {
-	received, err := e.reservation.HoldBytes(ctx, prefix)
+func (e *pushExchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Reader) error {
+	received, err := e.Reservation.HoldBytes(ctx, prefix)
 	if err != nil {
 		return err
 	}
 	defer received.Close()
-	allowLongPause(e.request.Body, true)
+	allowLongPause(e.input.Body, true)
 	if err := skipToLargePack(io.MultiReader(received.NewReader(), io.TeeReader(rest, received)), model.MaxRowPackBytes); err != nil {
 		return admission.NewReadError(received.Size(), err)
 	}
-	allowLongPause(e.request.Body, false)
-	if err := e.reservation.AdmitBody(ctx, received.Size()-int64(len(prefix))); err != nil {
+	allowLongPause(e.input.Body, false)
+	if err := e.Reservation.AdmitBody(ctx, received.Size()-int64(len(prefix))); err != nil {
 		return err
 	}
-	data, err := e.reservation.LoadBytes(ctx, received)
+	data, err := e.Reservation.LoadBytes(ctx, received)
 	if err != nil {
 		return err
 	}
@@ -73,7 +71,7 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 		received.Close()
 		return e.serveSpooledPush(ctx, data[:len(data)-len(packStart)], packStart, rest, commands.SideBand)
 	}
-	if err := e.confirmTokenKey(ctx); err != nil {
+	if err := e.ConfirmTokenKey(ctx); err != nil {
 		return err
 	}
 	return e.awaitPush(ctx, e.startPush(ctx, received, nil, false), commands.SideBand)
@@ -105,14 +103,14 @@ func loadPush(ctx context.Context, reservation *admission.Reservation, received 
 }
 
 // rejectPush answers a push that has ended with result or err before all of body was read.
-func (e *exchange) rejectPush(ctx context.Context, received *admission.Buffer, body io.Reader, result *model.PushResult, err error) error {
+func (e *pushExchange) rejectPush(ctx context.Context, received *admission.Buffer, body io.Reader, result *model.PushResult, err error) error {
 	if result, err = convertRejection(result, err); err != nil {
 		return err
 	}
 	if !e.discardBody(body) {
 		return status.Errorf(status.Invalid, "the push was rejected and its body is incomplete: %s", result.UnpackError)
 	}
-	commands, _, err := loadPush(ctx, &e.reservation, received)
+	commands, _, err := loadPush(ctx, &e.Reservation, received)
 	if err != nil {
 		return err
 	}
@@ -121,8 +119,8 @@ func (e *exchange) rejectPush(ctx context.Context, received *admission.Buffer, b
 
 // discardBody reports whether it reached the end of body. Git reads a report only after it
 // has sent its whole request.
-func (e *exchange) discardBody(body io.Reader) bool {
-	e.reservation.Leave()
+func (e *pushExchange) discardBody(body io.Reader) bool {
+	e.Reservation.Leave()
 	_, err := io.CopyN(io.Discard, body, pack.MaxPackBytes)
 	return errors.Is(err, io.EOF)
 }
@@ -139,14 +137,14 @@ type pendingPush struct {
 
 // startPush pushes the commands in received, with the pack in spool or, if that is nil, the one that
 // follows them. The push has its own reservation, which it returns while the request may be blocked on the client.
-func (e *exchange) startPush(ctx context.Context, received *admission.Buffer, spool *model.Extent, isLong bool) *pendingPush {
+func (e *pushExchange) startPush(ctx context.Context, received *admission.Buffer, spool *model.Extent, isLong bool) *pendingPush {
 	push := &pendingPush{done: make(chan struct{})}
 	ctx, push.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(push.done)
 		defer push.cancel()
 		defer panics.Recover(&push.err, status.OutcomeUnknown)
-		reservation := e.Admission.NewReservation(context.Background(), e.target.Name)
+		reservation := e.Admission.NewReservation(context.Background(), e.Target.Name)
 		defer reservation.Release()
 		if push.err = reservation.EnterUpload(ctx, isLong); push.err != nil {
 			return
@@ -167,7 +165,7 @@ func (e *exchange) startPush(ctx context.Context, received *admission.Buffer, sp
 			request.Pack, push.err = selectPack(push.commands, rest)
 		}
 		if push.err == nil {
-			push.result, push.err = e.Backend.Push(ctx, request)
+			push.result, push.err = e.Push(ctx, request)
 		}
 	}()
 	return push
@@ -184,8 +182,8 @@ func (p *pendingPush) isDone() bool {
 
 // awaitPush sends the report of push, whose request body has been read completely.
 // The first keepalive commits the status to 200, so it is sent only for a slow push.
-func (e *exchange) awaitPush(ctx context.Context, push *pendingPush, hasSideBand bool) error {
-	e.reservation.WaitForBackend()
+func (e *pushExchange) awaitPush(ctx context.Context, push *pendingPush, hasSideBand bool) error {
+	e.Reservation.WaitForBackend()
 	var keepalives <-chan time.Time
 	if hasSideBand {
 		keepalives = time.Tick(keepaliveInterval)
@@ -195,11 +193,11 @@ func (e *exchange) awaitPush(ctx context.Context, push *pendingPush, hasSideBand
 		return e.sendReport(ctx, push.commands, push.result, push.err)
 	case <-keepalives:
 	}
-	e.response.Begin(Header{ContentType: PushResultType, ContentLength: -1})
+	e.output.Begin(UnknownSize, false)
 	for {
 		// A failed write recurs in the report. The spool must outlive the push, so keep waiting.
-		_, _ = io.WriteString(e.response, pktline.KeepalivePacket)
-		_ = e.response.Flush()
+		_, _ = io.WriteString(e.output, pktline.KeepalivePacket)
+		_ = e.output.Flush()
 		select {
 		case <-push.done:
 			return e.finishReport(ctx, push)
@@ -210,51 +208,26 @@ func (e *exchange) awaitPush(ctx context.Context, push *pendingPush, hasSideBand
 
 // finishReport ends a response that has begun. Only an error that guarantees that nothing was
 // applied becomes a message; any other is returned, which aborts the connection.
-func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
+func (e *pushExchange) finishReport(ctx context.Context, push *pendingPush) error {
 	result, err := e.getReport(push.result, push.err)
 	if errors.Is(err, errPossibleCopy) {
 		return e.sendFatalError(err.Error())
 	}
 	if err == nil {
 		e.recordRejection(result)
-		return e.reservation.SendBytes(ctx, e.response, e.appendReport(nil, push.commands, result), false, func() {})
+		return e.Reservation.SendBytes(ctx, e.output, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
 	}
-	if isRefusal(status.GetCode(err)) && !e.request.mayBeResent {
+	if isRefusal(status.GetCode(err)) && !e.delivery.MayBeResent() {
 		return e.sendFatalError(notAppliedPrefix + err.Error())
 	}
 	return err
 }
 
-func (e *exchange) sendFatalError(message string) error {
-	e.request.Rejection = message
-	if !e.response.HasBegun() {
-		e.response.Begin(Header{ContentType: PushResultType, ContentLength: -1})
+func (e *pushExchange) sendFatalError(message string) error {
+	e.Rejection = message
+	if !e.output.HasBegun() {
+		e.output.Begin(UnknownSize, false)
 	}
-	_, err := e.response.Write(pktline.AppendFlush(pktline.AppendBand(nil, pktline.ErrorBand, []byte(message+"\n"))))
+	_, err := e.output.Write(pktline.AppendFlush(pktline.AppendBand(nil, pktline.ErrorBand, []byte(message+"\n"))))
 	return err
-}
-
-// PushStream is Backend.Push for a pack of size bytes, which writePack produces on this node. With
-// requiresSpool, it takes the path of a large pack at any size.
-func (s *Service) PushStream(ctx context.Context, request *shardapi.PushRequest, size int64, requiresSpool bool, writePack func(io.Writer) error) (*model.PushResult, error) {
-	if size <= model.MaxRowPackBytes && !requiresSpool {
-		buffer := bytes.NewBuffer(make([]byte, 0, size))
-		if err := writePack(buffer); err != nil {
-			return nil, newSpoolError(err)
-		}
-		request.Pack = buffer.Bytes()
-		return s.Backend.Push(ctx, request)
-	}
-	spool, err := s.Extents.CreateSpool()
-	if err != nil {
-		return nil, newSpoolError(err)
-	}
-	defer spool.Remove()
-	err = writePack(spool)
-	spool.Finish(err)
-	if err != nil {
-		return nil, newSpoolError(err)
-	}
-	request.Spool = new(spool.Extent())
-	return s.Backend.Push(ctx, request)
 }

@@ -1,11 +1,10 @@
-package smarthttp
+package gitservice
 
 import (
 	"bytes"
 	"cmp"
 	"context"
 	"io"
-	"strings"
 
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/pktline"
@@ -16,42 +15,49 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-const fetchResultType = "application/x-git-upload-pack-result"
+// FetchClient describes the sender of a fetch.
+type FetchClient struct {
+	ProtocolVersion int
+	// IsGit is shardapi.FetchCall.IsFromGit.
+	IsGit bool
+}
 
-func (e *exchange) serveFetch(ctx context.Context) error {
+// UploadPack answers one request of git-upload-pack: a listing of refs, a round of negotiation or a pack.
+func (c *Call) UploadPack(ctx context.Context, client FetchClient, input Input, output Output) error {
+	e := exchange{c, output}
 	var unsent *actorapi.FetchResponse
-	body, err := e.readFetchRequest(ctx)
+	body, err := e.readFetchRequest(ctx, input)
 	if err == nil {
 		unsent, err = e.answerFetch(ctx, shardapi.FetchCall{
-			Target: e.target, ProtocolV2: e.request.getProtocolVersion() == 2, Body: body, DefersLongList: true, IsFromGit: usesLibcurl(e.request.UserAgent),
+			Target: e.Target, ProtocolV2: client.ProtocolVersion == 2, Body: body, DefersLongList: true, IsFromGit: client.IsGit,
 		})
 	}
 	if unsent != nil && unsent.IsListDeferred {
 		err = e.sendDeferredList(ctx, body)
 	} else if unsent != nil {
-		e.reservation.ForgetBody()
-		e.request.Rejection = protocol.ParseFetchError(unsent.Prefix)
-		err = e.sendBytes(ctx, Header{ContentType: fetchResultType}, unsent.Prefix)
+		e.Reservation.ForgetBody()
+		e.Rejection = protocol.ParseFetchError(unsent.Prefix)
+		err = e.sendBytes(ctx, unsent.Prefix, false)
 	}
-	if status.GetCode(err) == status.LimitExceeded && !e.response.HasBegun() {
+	if status.GetCode(err) == status.LimitExceeded && !e.output.HasBegun() {
 		// Git displays an ERR packet but not the body of a failed POST.
-		e.request.Rejection = err.Error()
-		return e.sendBytes(ctx, Header{ContentType: fetchResultType}, protocol.AppendFetchError(nil, err.Error()))
+		e.Rejection = err.Error()
+		return e.sendBytes(ctx, protocol.AppendFetchError(nil, err.Error()), false)
 	}
 	return err
 }
 
 // answerFetch leaves a response without a pack to its caller, because it keeps call.Body in memory until it returns.
-func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) (unsent *actorapi.FetchResponse, err error) {
+func (e exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) (unsent *actorapi.FetchResponse, err error) {
 	stopKeepalives := e.startKeepalives(ctx, call)
 	defer stopKeepalives()
 	result, stream, err := e.planFetch(ctx, call)
-	header := Header{ContentType: fetchResultType}
+	var size int64
 	if stream != nil {
 		defer stream.Close()
-		if header.ContentLength = measureFetchResult(result, stream); header.ContentLength > maxPooledBytes {
-			limiter.FindSlot(e.response).BeginTransfer(e.target.Name)
-			err = e.reservation.BeginTransfer(ctx, int64(result.Msgsize()))
+		if size = measureFetchResult(result, stream); size > maxPooledBytes {
+			limiter.FindSlot(e.output).BeginTransfer(e.Target.Name)
+			err = e.Reservation.BeginTransfer(ctx, int64(result.Msgsize()))
 		}
 	}
 	replan := func(skipsFirstVersion bool) (*packstream.Stream, error) {
@@ -64,40 +70,36 @@ func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) (un
 		return nil, err
 	case stream == nil:
 		return result, nil
-	case header.ContentLength > maxPooledBytes:
-		e.response.Begin(header)
-		return nil, writeFetchResult(e.response, result, stream, replan)
+	case size > maxPooledBytes:
+		e.output.Begin(size, false)
+		return nil, writeFetchResult(e.output, result, stream, replan)
 	}
-	header.CloseConnection = true // A pack nearly always ends the command, and closing first saves packets.
 	buffer := getBuffer()
 	if err := writeFetchResult(buffer, result, stream, replan); err != nil {
 		return nil, err
 	}
-	return nil, e.sendBuffer(ctx, header, buffer)
+	return nil, e.sendBuffer(ctx, buffer, true)
 }
 
-func (e *exchange) readFetchRequest(ctx context.Context) ([]byte, error) {
-	decoded, err := e.request.decodeBody()
+func (e exchange) readFetchRequest(ctx context.Context, input Input) ([]byte, error) {
+	decoded, err := input.decodeBody()
 	if err != nil {
 		return nil, err
 	}
 	defer decoded.release()
-	body, err := e.reservation.ReadBody(ctx, decoded.reader, decoded.size, protocol.MaxUploadRequestBytes)
+	body, err := e.Reservation.ReadBody(ctx, decoded.reader, decoded.size, protocol.MaxUploadRequestBytes)
 	if len(body) > protocol.MaxUploadRequestBytes {
 		return nil, status.Errorf(status.LimitExceeded, "the fetch request exceeds the limit of %d bytes", protocol.MaxUploadRequestBytes)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := e.confirmTokenKey(ctx); err != nil {
-		return nil, err
-	}
-	return body, e.reservation.Enter(ctx, e.Admission.Continuation)
+	return body, e.finishInput(ctx)
 }
 
 // planFetch returns the owner's response and its pack, if it has one. A plan may name a derived
 // pack on a node that has just died. The owner forgets that location, so a later plan succeeds.
-func (e *exchange) planFetch(ctx context.Context, call shardapi.FetchCall) (*actorapi.FetchResponse, *packstream.Stream, error) {
+func (e exchange) planFetch(ctx context.Context, call shardapi.FetchCall) (*actorapi.FetchResponse, *packstream.Stream, error) {
 	backoff := packstream.ReplanBackoff
 	for {
 		result, err := e.Backend.Fetch(ctx, call)
@@ -115,7 +117,7 @@ func (e *exchange) planFetch(ctx context.Context, call shardapi.FetchCall) (*act
 }
 
 // replanFetch is the packstream.ReplanFunc of a request that was answered with previous.
-func (e *exchange) replanFetch(ctx context.Context, call shardapi.FetchCall, previous *actorapi.FetchResponse, skipsFirstVersion bool) (*packstream.Stream, error) {
+func (e exchange) replanFetch(ctx context.Context, call shardapi.FetchCall, previous *actorapi.FetchResponse, skipsFirstVersion bool) (*packstream.Stream, error) {
 	if previous.Version != nil && !skipsFirstVersion {
 		resumed := call
 		resumed.ResumedVersion = previous.Version
@@ -126,7 +128,7 @@ func (e *exchange) replanFetch(ctx context.Context, call shardapi.FetchCall, pre
 	return e.openRepeatedPlan(ctx, call, previous) // The current version often yields the same pack.
 }
 
-func (e *exchange) openRepeatedPlan(ctx context.Context, call shardapi.FetchCall, previous *actorapi.FetchResponse) (*packstream.Stream, error) {
+func (e exchange) openRepeatedPlan(ctx context.Context, call shardapi.FetchCall, previous *actorapi.FetchResponse) (*packstream.Stream, error) {
 	result, stream, err := e.planFetch(ctx, call)
 	if err != nil || stream != nil && bytes.Equal(result.Prefix, previous.Prefix) {
 		return stream, err
@@ -157,11 +159,3 @@ func writeFetchResult(writer io.Writer, result *actorapi.FetchResponse, stream *
 }
 
 var flushPacket = []byte(pktline.FlushPacket)
-
-// usesLibcurl reports whether userAgent is that of git itself, which is "git/" and a version of at least three parts.
-// libgit2 sends "git/2.0 (...)".
-func usesLibcurl(userAgent string) bool {
-	rest, isGit := strings.CutPrefix(userAgent, "git/")
-	rest, hasMajor := strings.CutPrefix(strings.TrimLeft(rest, "0123456789"), ".")
-	return isGit && hasMajor && strings.HasPrefix(strings.TrimLeft(rest, "0123456789"), ".")
-}

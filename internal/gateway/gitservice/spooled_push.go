@@ -1,4 +1,4 @@
-package smarthttp
+package gitservice
 
 import (
 	"context"
@@ -34,7 +34,7 @@ var errPushEnded = errors.New("the push ended before its pack was received")
 // the file and a worker indexes it as it grows. Otherwise they start when it is complete, so a
 // slow client holds nothing outside this node.
 type spooledPush struct {
-	*exchange
+	*pushExchange
 	// repository is the record from before the push. The owner checks the quota again.
 	repository *model.Repository
 	// head holds the commands.
@@ -49,18 +49,18 @@ type spooledPush struct {
 }
 
 // needsFile reports whether a pack of at least size bytes bypasses the log.
-func (e *exchange) needsFile(ctx context.Context, size int) bool {
+func (e *pushExchange) needsFile(ctx context.Context, size int) bool {
 	if size <= model.MaxSmallPushBytes || size > model.MaxRowPackBytes {
 		return size > model.MaxRowPackBytes
 	}
-	repository, err := e.Backend.Get(ctx, e.target.AsAuxiliary())
+	repository, err := e.Backend.Get(ctx, e.Target.AsAuxiliary())
 	return err == nil && repository.WouldPinRows() // The push reports an error that persists.
 }
 
 // serveSpooledPush serves a push whose commands are head, and whose pack is packStart followed by body.
-func (e *exchange) serveSpooledPush(ctx context.Context, head, packStart []byte, body io.Reader, hasSideBand bool) (err error) {
-	p := &spooledPush{exchange: e}
-	p.repository, err = e.Backend.Get(ctx, e.target.AsAuxiliary())
+func (e *pushExchange) serveSpooledPush(ctx context.Context, head, packStart []byte, body io.Reader, hasSideBand bool) (err error) {
+	p := &spooledPush{pushExchange: e}
+	p.repository, err = e.Backend.Get(ctx, e.Target.AsAuxiliary())
 	if err != nil {
 		return err
 	}
@@ -71,14 +71,14 @@ func (e *exchange) serveSpooledPush(ctx context.Context, head, packStart []byte,
 	if err := p.appendBytes(packStart); err != nil {
 		return err
 	}
-	if p.head, err = e.reservation.HoldBytes(ctx, head); err != nil {
+	if p.head, err = e.Reservation.HoldBytes(ctx, head); err != nil {
 		return err
 	}
 	defer p.head.Close()
 	defer p.cancelPush()
 	uploadErr := p.receivePack(ctx, body)
 	if uploadErr == nil {
-		uploadErr = e.confirmTokenKey(ctx)
+		uploadErr = e.ConfirmTokenKey(ctx)
 	}
 	if p.spool.Finish(uploadErr); uploadErr == nil {
 		if p.push == nil {
@@ -97,7 +97,7 @@ func (e *exchange) serveSpooledPush(ctx context.Context, head, packStart []byte,
 }
 
 func (p *spooledPush) startPush(ctx context.Context, isLong bool) {
-	p.push = p.exchange.startPush(ctx, p.head, new(p.spool.Extent()), isLong)
+	p.push = p.pushExchange.startPush(ctx, p.head, new(p.spool.Extent()), isLong)
 }
 
 // cancelPush cannot interrupt a write before the spool is complete.

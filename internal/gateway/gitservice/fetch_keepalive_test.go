@@ -1,4 +1,4 @@
-package smarthttp
+package gitservice
 
 import (
 	"context"
@@ -31,7 +31,7 @@ func (b slowFetchBackend) Fetch(_ context.Context, call shardapi.FetchCall) (*ac
 	return &actorapi.FetchResponse{Prefix: []byte(b.planned), Plan: &model.Plan{}, SideBand: b.hasSideBand}, b.err
 }
 
-func TestService_Serve_slowFetch(t *testing.T) {
+func TestCall_UploadPack_slowFetch(t *testing.T) {
 	const slowDelay = 5500 * time.Millisecond // Keepalives are due after 3, 4 and 5 s.
 	begun := "0008NAK\n" + strings.Repeat(pktline.KeepalivePacket, 3)
 	for name, test := range map[string]struct {
@@ -49,7 +49,7 @@ func TestService_Serve_slowFetch(t *testing.T) {
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			response, err := serveBody(t, test.backend, Request{Operation: Fetch}, []byte("0000"))
+			response, err := serveFetch(t, test.backend, []byte("0000"), "")
 			require.Equal(t, test.expectedCode, status.GetCode(err), name)
 			require.True(t, strings.HasPrefix(response.String(), test.expectedPrefix), "%s: %q", name, response)
 		})

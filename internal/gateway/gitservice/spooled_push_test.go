@@ -1,4 +1,4 @@
-package smarthttp
+package gitservice
 
 import (
 	"context"
@@ -13,8 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/cluster/transport/transporttest"
-	"gitfleet/internal/gateway/admission"
-	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
@@ -48,7 +46,7 @@ type uploadPhase struct {
 	expectedRunningCount int32
 }
 
-func TestService_Serve_ownerWorksOnAPackOnlyWhileItsClientIsFast(t *testing.T) {
+func TestCall_ReceivePack_ownerWorksOnAPackOnlyWhileItsClientIsFast(t *testing.T) {
 	extents, err := filestore.Open(t.TempDir(), new(transporttest.Cluster).StartNetwork(t, 1), nil)
 	require.NoError(t, err)
 	defer extents.Close()
@@ -65,7 +63,8 @@ func TestService_Serve_ownerWorksOnAPackOnlyWhileItsClientIsFast(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			backend := &uploadBackend{uploaded: make(chan struct{})}
-			service := Service{Backend: backend, Directory: new(transporttest.Cluster), Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir()), Extents: extents}
+			call := admitCall(t, backend, PushWork)
+			call.Extents = extents
 			body, client := io.Pipe()
 			go func() {
 				defer close(backend.uploaded)
@@ -82,8 +81,7 @@ func TestService_Serve_ownerWorksOnAPackOnlyWhileItsClientIsFast(t *testing.T) {
 				}
 			}()
 			response := &responseRecorder{}
-			request := &Request{Operation: Push, Name: "team/app", Authorization: "Bearer " + auth.DeriveAdminToken(nil), ContentLength: -1, Body: body}
-			require.NoError(t, service.Serve(t.Context(), request, response), name)
+			require.NoError(t, call.ReceivePack(t.Context(), testDelivery(false), Input{Body: body, Size: UnknownSize}, response), name)
 			require.Contains(t, response.String(), "ok refs/heads/main", name)
 			require.Equal(t, test.expectedCallCount, backend.callCount.Load(), name)
 		})

@@ -1,4 +1,4 @@
-package smarthttp
+package gitservice
 
 import (
 	"context"
@@ -23,14 +23,25 @@ func (b fixedBackend) Push(context.Context, *shardapi.PushRequest) (*model.PushR
 	return &b.result, nil
 }
 
-func TestService_Serve_possibleCopyIsNeitherAcceptedNorRejected(t *testing.T) {
+func TestCall_ReceivePack_possibleCopyIsNeitherAcceptedNorRejected(t *testing.T) {
 	backend := fixedBackend{result: model.PushResult{Rejections: []string{protocol.PossibleCopyReason}}}
-	response, err := serveBody(t, backend, Request{Operation: Push}, encodeDeletions(1))
+	response, err := servePush(t, backend, encodeDeletions(1))
 	require.NoError(t, err)
 	require.Regexp(t, "^[0-9a-f]{4}\x03.*"+protocol.PossibleCopyReason+".*\n0000$", response.String())
 
 	withoutSideBand := pktline.AppendLine(nil, strings.Repeat("1", 40), " ", strings.Repeat("0", 40), " refs/heads/b0\x00report-status")
-	response, err = serveBody(t, backend, Request{Operation: Push}, pktline.AppendFlush(withoutSideBand))
+	response, err = servePush(t, backend, pktline.AppendFlush(withoutSideBand))
 	require.Equal(t, status.OutcomeUnknown, status.GetCode(err))
 	require.False(t, response.HasBegun())
+}
+
+func TestPushExchange_checkReport_hidesOnlyTheFailureOfASpooledPackThatMayBeResent(t *testing.T) {
+	for _, mayBeResent := range []bool{false, true} {
+		push := pushExchange{delivery: testDelivery(mayBeResent)}
+		for _, result := range []model.PushResult{{}, {UnpackError: "reason"}, {Rejections: []string{"", "reason"}}} {
+			require.NoError(t, push.checkReport(&result))
+		}
+		push.input.Size = model.MaxSmallPushBytes + 1
+		require.Equal(t, mayBeResent, status.GetCode(push.checkReport(&model.PushResult{UnpackError: "reason"})) == status.OutcomeUnknown)
+	}
 }
