@@ -10,10 +10,9 @@ import (
 	"gitfleet/internal/cluster/multiraft/core"
 	"gitfleet/internal/cluster/wal"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/wait"
 )
 
-// application implements core.Application: it runs one StateMachine on its own goroutine.
+// application implements core.Application: it runs the calls of one StateMachine in order, and has a goroutine only meanwhile.
 type application struct {
 	host         *Host
 	stateMachine StateMachine
@@ -22,9 +21,9 @@ type application struct {
 	leader, servingTerm, applied atomic.Uint64
 
 	mutex sync.Mutex
-	// tasks is bounded by the core's limit on unapplied bytes. A nil task ends runTasks.
-	tasks      []func()
-	taskSignal wait.Signal
+	// tasks is bounded by the core's limit on unapplied bytes.
+	tasks, spareTasks    []func()
+	isRunning, isStopped bool
 	// locations holds the applied entries from firstIndex on.
 	firstIndex uint64
 	locations  []wal.Location
@@ -40,8 +39,7 @@ type application struct {
 }
 
 func newApplication(host *Host, stateMachine StateMachine, applied uint64) *application {
-	a := &application{host: host, stateMachine: stateMachine, firstIndex: applied + 1,
-		taskSignal: wait.NewSignal(), cancelCheckpoint: func() {}}
+	a := &application{host: host, stateMachine: stateMachine, firstIndex: applied + 1, cancelCheckpoint: func() {}}
 	a.applied.Store(applied)
 	a.ctx, a.cancel = context.WithCancel(host.ctx)
 	return a
@@ -49,31 +47,41 @@ func newApplication(host *Host, stateMachine StateMachine, applied uint64) *appl
 
 func (a *application) addTask(task func()) {
 	a.mutex.Lock()
-	a.tasks = append(a.tasks, task)
-	a.mutex.Unlock()
-	a.taskSignal.Notify()
+	defer a.mutex.Unlock()
+	if a.isStopped {
+		return
+	}
+	if a.tasks = append(a.tasks, task); !a.isRunning {
+		a.isRunning = true
+		a.goroutines.Add(1)
+		a.host.applicationPool.Go(a)
+	}
 }
 
 func (a *application) runTasks() {
-	var batch []func()
-	for range a.taskSignal {
-		a.mutex.Lock()
-		batch, a.tasks = a.tasks, batch[:0]
-		a.mutex.Unlock()
+	defer a.goroutines.Done()
+	for batch := a.takeTasks(); len(batch) > 0; batch = a.takeTasks() {
 		for _, task := range batch {
-			if task == nil {
-				return
-			}
 			task()
 		}
 		clear(batch)
 	}
 }
 
+func (a *application) takeTasks() []func() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.tasks, a.spareTasks = a.spareTasks[:0], a.tasks
+	a.isRunning = len(a.spareTasks) > 0
+	return a.spareTasks
+}
+
 // stop waits for the remaining tasks of a closed replica.
 func (a *application) stop() {
 	a.cancel()
-	a.addTask(nil)
+	a.mutex.Lock()
+	a.isStopped = true
+	a.mutex.Unlock()
 	a.goroutines.Wait()
 }
 

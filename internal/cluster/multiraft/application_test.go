@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"gitfleet/internal/cluster/wal"
+	"gitfleet/internal/support/idlepool"
 )
 
 // slowSavingMachine finishes a checkpoint after an hour, even if that is canceled.
@@ -29,14 +30,14 @@ func (m *slowSavingMachine) BeginCheckpoint(Position) func(context.Context) erro
 
 func TestApplication_StartInstall_waitsForTheCheckpointOfTheReplacedState(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host, machine := &Host{ctx: t.Context(), log: new(wal.Log)}, new(slowSavingMachine)
+		host, machine := &Host{ctx: t.Context(), log: new(wal.Log), applicationPool: idlepool.New((*application).runTasks)}, new(slowSavingMachine)
 		host.executor.isRunning = true // The reports stay queued, because there is no replica.
 		a := newApplication(host, machine, 0)
 		a.install = func() error {
 			assert.False(t, machine.isSaving.Load(), "the checkpoint could overwrite the snapshot")
 			return nil
 		}
-		a.goroutines.Go(a.runTasks)
+		defer host.applicationPool.Close()
 		a.StartCheckpoint(Position{})
 		a.StartInstall()
 		a.stop()

@@ -3,7 +3,7 @@
 //
 // The protocol is in package core, which does no I/O. This package drives it: an executor
 // serializes calls to the core, one goroutine ticks it, one syncs the log, one frees truncated
-// segments, and one per group runs the state machine. Neither a sync nor a state machine can
+// segments, and each group that has work runs its state machine on one of a pool. Neither a sync nor a state machine can
 // therefore delay heartbeats or other groups.
 package multiraft
 
@@ -12,7 +12,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -24,6 +23,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/cluster/wal"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/idlepool"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
 )
@@ -78,9 +78,10 @@ type Host struct {
 	requestedOffset uint64
 	hasHoldTimer    bool
 
-	// lifecycleMutex serializes changes of groups, which is copied on write.
-	lifecycleMutex sync.Mutex
-	groups         atomic.Pointer[map[model.ShardID]*Group]
+	// lifecycleMutex serializes changes of groups.
+	lifecycleMutex  sync.Mutex
+	groups          sync.Map // model.ShardID -> *Group
+	applicationPool *idlepool.Pool[*application]
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -111,7 +112,7 @@ func Open(config Config) (*Host, error) {
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,
 		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes, BusyEntryCount: busyEntryCount})
 	h.executor.flush = h.flushNode
-	h.groups.Store(&map[model.ShardID]*Group{})
+	h.applicationPool = idlepool.New((*application).runTasks)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	config.Network.OnMessage(h.receiveBatch)
 	h.goroutines.Go(h.runSyncLoop)
@@ -180,15 +181,15 @@ func (h *Host) openGroup(shard model.ShardID, bootstrapVoters []model.NodeID, in
 	}
 	checkpoint := stateMachine.GetCheckpoint()
 	a := newApplication(h, stateMachine, checkpoint.Index)
+	a.isRunning = true // The first tasks wait until the state machine can find its group.
 	h.executor.submitAndWait(func() {
 		if a.replica = h.node.OpenReplica(shard, a, checkpoint, bootstrapVoters); initializeReplica != nil {
 			initializeReplica(a.replica)
 		}
 	})
-	groups := maps.Clone(*h.groups.Load())
-	groups[shard] = &Group{host: h, shard: shard, replica: a.replica, application: a}
-	h.groups.Store(&groups)
-	a.goroutines.Go(a.runTasks)
+	h.groups.Store(shard, &Group{host: h, shard: shard, replica: a.replica, application: a})
+	a.goroutines.Add(1)
+	h.applicationPool.Go(a)
 	return nil
 }
 
@@ -203,9 +204,7 @@ func (h *Host) Remove(shard model.ShardID) error {
 	}
 	h.executor.submitAndWait(func() { h.node.StopReplica(group.replica) })
 	group.application.stop()
-	groups := maps.Clone(*h.groups.Load())
-	delete(groups, shard)
-	h.groups.Store(&groups)
+	h.groups.Delete(shard)
 	// On a full disk the tombstone becomes durable only after Destroy has freed space.
 	ctx, cancel := context.WithTimeout(h.ctx, tombstoneSyncTimeout)
 	defer cancel()
@@ -220,10 +219,20 @@ func (h *Host) Remove(shard model.ShardID) error {
 }
 
 // GetGroup returns the replica of shard, or nil. It takes no lock.
-func (h *Host) GetGroup(shard model.ShardID) *Group { return (*h.groups.Load())[shard] }
+func (h *Host) GetGroup(shard model.ShardID) *Group {
+	value, _ := h.groups.Load(shard)
+	group, _ := value.(*Group)
+	return group
+}
 
 // ListGroups returns the shards that have a replica on this node, in ascending order.
-func (h *Host) ListGroups() []model.ShardID { return slices.Sorted(maps.Keys(*h.groups.Load())) }
+func (h *Host) ListGroups() (shards []model.ShardID) {
+	for shard := range h.groups.Range {
+		shards = append(shards, shard.(model.ShardID))
+	}
+	slices.Sort(shards)
+	return shards
+}
 
 // ForceRecover makes a leaderless replica proceed, after about a second, with only the voters among
 // survivors; see core.Replica.ForceRecover. Call it on every surviving replica of shard.
@@ -275,9 +284,10 @@ func (h *Host) Close() error {
 		h.isActive = false
 		h.node.Close()
 	})
-	for _, group := range *h.groups.Load() {
-		group.application.stop()
+	for _, group := range h.groups.Range {
+		group.(*Group).application.stop()
 	}
+	h.applicationPool.Close()
 	h.goroutines.Wait()
 	_, err := h.log.Sync()
 	return cmp.Or(err, h.log.Close())

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb"
 )
@@ -43,14 +44,13 @@ func (r *Replica) BeginCheckpoint(position multiraft.Position) func(context.Cont
 	}
 }
 
-// runEarlyCheckpoints bounds the activation of a busy repository, whose effects could otherwise fill the log.
-func (r *Replica) runEarlyCheckpoints() {
-	for r.checkpointSignal.Wait(r.ctx) {
-		isNeeded, _ := QueryCatalog(r, (*catalog.Catalog).NeedsCheckpoint)
-		if group, err := r.GetGroup(); isNeeded && err == nil {
-			_ = group.Checkpoint(r.ctx) // A failure is logged, and later effects signal again.
-		}
+// runEarlyCheckpoint bounds the activation of a busy repository, whose effects could otherwise fill the log.
+func (r *Replica) runEarlyCheckpoint() time.Duration {
+	isNeeded, _ := QueryCatalog(r, (*catalog.Catalog).NeedsCheckpoint)
+	if group, err := r.GetGroup(); isNeeded && err == nil {
+		_ = group.Checkpoint(r.ctx) // A failure is logged, and later effects signal again.
 	}
+	return wait.Never
 }
 
 // writeCheckpoint stores the catalog rows last: until then a restart replays the log,

@@ -40,17 +40,17 @@ func getStoredLayerID(c *catalog.Catalog, repository *model.Repository) model.La
 	return model.LayerID{Repo: repository.State.ID, Seq: c.GetLoggedEffects(repository).FirstSeq - 1}
 }
 
-func (r *Replica) runDatabaseScans() {
+func (r *Replica) startDatabaseScans() {
 	reporter, backoff := r.NewTaskReporter("database_scan"), TaskBackoff
-	for r.databaseScanSignal.WaitWithTimeout(r.ctx, databaseScanInterval) {
+	r.AddTask(&r.databaseScanSignal, 0, func() time.Duration {
 		err := r.scanDatabases()
 		if reporter.ReportResult(err); err != nil {
 			backoff.Wait(r.ctx)
-			r.databaseScanSignal.Notify()
-		} else {
-			backoff.Reset()
+			return 0
 		}
-	}
+		backoff.Reset()
+		return databaseScanInterval
+	})
 }
 
 // scanDatabases copies the databases that are missing, behind the catalog or in a dropped history. It then erases the

@@ -55,17 +55,17 @@ func (r *Replica) retireIfGarbage(key catalog.ExtentKey) (isGarbage bool) {
 // TaskBackoff spaces the failed rounds of a background task that calls other nodes.
 var TaskBackoff = wait.Backoff{Initial: retryInterval / 2, Max: 4 * retryInterval}
 
-func (r *Replica) runExtentSync() {
+func (r *Replica) startExtentSync() {
 	reporter, backoff := r.NewTaskReporter("extent_sync"), TaskBackoff
-	for r.extentSignal.Wait(r.ctx) && wait.Sleep(r.ctx, extentSyncDelay) {
+	r.AddTask(&r.extentSignal, extentSyncDelay, func() time.Duration {
 		err := r.syncExtents()
 		if reporter.ReportResult(err); err != nil {
 			backoff.Wait(r.ctx)
-			r.extentSignal.Notify()
-		} else {
-			backoff.Reset()
+			return 0
 		}
-	}
+		backoff.Reset()
+		return wait.Never
+	})
 }
 
 // syncExtents copies the unchecked extents that are missing.
@@ -88,15 +88,15 @@ func (r *Replica) syncExtents() (failure error) {
 	return failure
 }
 
-func (r *Replica) runExtentScans() {
+func (r *Replica) startExtentScans() {
 	reporter := r.NewTaskReporter("extent_scan")
-	for interval := extentScanInterval; r.scanSignal.WaitWithTimeout(r.ctx, interval); {
-		interval = extentScanInterval
+	r.AddTask(&r.scanSignal, 0, func() time.Duration {
 		err := r.scanExtents()
 		if reporter.ReportResult(err); err != nil {
-			interval = retryInterval
+			return retryInterval
 		}
-	}
+		return extentScanInterval
+	})
 }
 
 // scanExtents marks the missing extents as unchecked, retires the files that are garbage, and replaces those of a wrong size.

@@ -77,14 +77,20 @@ func (r *Replica) finishInstallation(index uint64) {
 	r.databaseScanSignal.Notify()
 }
 
-// runIncomingCleanup removes the files of a snapshot that Raft no longer needs, because they may hold purged data.
-func (r *Replica) runIncomingCleanup() {
+// startIncomingCleanup removes the files of a snapshot that Raft no longer needs, because they may hold purged data.
+func (r *Replica) startIncomingCleanup() {
 	reporter := r.NewTaskReporter("snapshot cleanup")
-	for wait.Sleep(r.ctx, fetchResumeTimeout/2) {
+	r.AddTask(&r.incomingCleanup, fetchResumeTimeout/2, func() time.Duration {
 		if group, err := r.GetGroup(); err == nil {
 			reporter.ReportResult(r.removeAbandonedFiles(func() bool { return group.GetStatus().Recovering }))
 		}
-	}
+		r.fetchMutex.Lock()
+		defer r.fetchMutex.Unlock()
+		if r.fetchEndTime.IsZero() {
+			return wait.Never
+		}
+		return 0
+	})
 }
 
 func (r *Replica) removeAbandonedFiles(isInstalling func() bool) error {

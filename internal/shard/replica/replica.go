@@ -43,6 +43,7 @@ type Replica struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+	tasks      []*wait.Task
 
 	mutex      sync.RWMutex
 	catalog    *catalog.Catalog
@@ -55,15 +56,16 @@ type Replica struct {
 	// databaseLocks serialize the update, replacement and removal of a database file.
 	databaseLocks    [64]sync.Mutex
 	repairs          singleflight.Group
-	checkpointSignal wait.Signal
+	checkpointSignal wait.Task
 
 	// databaseScan is guarded by mutex.
 	databaseScan       databaseScanState
-	databaseScanSignal wait.Signal
+	databaseScanSignal wait.Task
 
 	// fetchMutex is held during FetchSnapshot. fetchEndTime is zero unless a fetch may have left files.
-	fetchMutex   sync.Mutex
-	fetchEndTime time.Time
+	fetchMutex      sync.Mutex
+	fetchEndTime    time.Time
+	incomingCleanup wait.Task
 	// haveDeltasFilledDisk is guarded by fetchMutex. It is reset when a fetch succeeds.
 	haveDeltasFilledDisk bool
 
@@ -73,8 +75,10 @@ type Replica struct {
 	exportMutex sync.Mutex
 	exports     []*checkpointExport
 
+	scrub wait.Task
+
 	extents                  pendingExtents
-	extentSignal, scanSignal wait.Signal
+	extentSignal, scanSignal wait.Task
 }
 
 // OpenReplica loads the last checkpoint of shard, if there is one. host runs the shard's Raft group.
@@ -85,17 +89,19 @@ func (s *Store) OpenReplica(host *multiraft.Host, shard model.ShardID, observer 
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Replica{
 		id: shard, config: s.config, store: s, host: host, observer: observer, rows: s.catalogs.GetShard(shard), ctx: ctx, cancel: cancel,
-		watchers: map[model.RepoID]*watcher{}, checkpointSignal: wait.NewSignal(), extentSignal: wait.NewSignal(), scanSignal: wait.NewSignal(),
-		databaseScanSignal: wait.NewSignal(),
+		watchers: map[model.RepoID]*watcher{},
 	}
 	if err := r.loadCheckpoint(); err != nil {
 		cancel()
 		return nil, err
 	}
 	r.finishInstallation(r.checkpoint.Index)
-	for _, run := range []func(){r.runExtentSync, r.runExtentScans, r.runDatabaseScans, r.runScrub, r.runEarlyCheckpoints, r.runIncomingCleanup} {
-		r.StartTask(run)
-	}
+	r.startExtentSync()
+	r.startExtentScans()
+	r.startDatabaseScans()
+	r.startIncomingCleanup()
+	r.startScrub()
+	r.AddTask(&r.checkpointSignal, 0, r.runEarlyCheckpoint)
 	s.replicas.Store(shard, r)
 	return r, nil
 }
@@ -106,6 +112,13 @@ func (r *Replica) Context() context.Context { return r.ctx }
 // StartTask calls run on a goroutine that the replica waits for when it stops. run must return
 // once Context ends. StartTask is called before the replica is given to its host.
 func (r *Replica) StartTask(run func()) { r.background.Go(run) }
+
+// AddTask starts task, and stops it with the replica. runRound must return once Context ends.
+// AddTask is called before the replica is given to its host.
+func (r *Replica) AddTask(task *wait.Task, delay time.Duration, runRound func() time.Duration) {
+	r.tasks = append(r.tasks, task)
+	task.Start(delay, runRound)
+}
 
 // loadCheckpoint resets the catalog to the stored rows. The caller excludes other users of it, and then calls finishInstallation.
 func (r *Replica) loadCheckpoint() error {
@@ -130,6 +143,9 @@ func (r *Replica) stop() {
 	r.cancel()
 	r.mutex.Unlock()
 	r.background.Wait()
+	for _, task := range r.tasks {
+		task.Stop()
+	}
 }
 
 // Destroy implements multiraft.StateMachine.

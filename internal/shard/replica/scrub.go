@@ -2,7 +2,7 @@ package replica
 
 import (
 	"cmp"
-	"math/rand/v2"
+	"context"
 	"time"
 
 	"gitfleet/internal/model"
@@ -11,14 +11,31 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-// scrubInterval is the mean time between two database checks of one replica.
-// A pass over a shard of 12,500 repositories takes 9 days.
-const scrubInterval = time.Minute
+const (
+	// scrubInterval is the least time between two database checks of a node. A pass over 600,000 databases takes 8 days.
+	scrubInterval = 4 * wait.IdlePeriod
+	// replicaScrubInterval is the least time between two checks of one replica.
+	replicaScrubInterval = time.Minute
+)
 
 // runScrub checks the databases in turn, so that damage is repaired while the other copies are intact.
-func (r *Replica) runScrub() {
+// Names hash evenly, so the passes over all shards take equally long.
+func (s *Store) runScrub(ctx context.Context) {
+	for startTime := time.Now(); wait.Sleep(ctx, replicaScrubInterval-time.Since(startTime)); {
+		startTime = time.Now()
+		for _, value := range s.replicas.Range {
+			if !wait.Sleep(ctx, wait.GetAlignedDelay(scrubInterval)) {
+				return
+			}
+			value.(*Replica).scrub.Notify()
+		}
+	}
+}
+
+// startScrub makes each notification of r.scrub check the next database.
+func (r *Replica) startScrub() {
 	findNext := r.newScrubCursor()
-	for wait.Sleep(r.ctx, scrubInterval/2+rand.N(scrubInterval)) {
+	r.AddTask(&r.scrub, 0, func() time.Duration {
 		if layerID := findNext(); layerID.Seq > 0 {
 			// A failed repair is counted, and tried again on the next use or pass.
 			_, _ = RunWithRepair(r.ctx, r, layerID.Repo, func() (*actorapi.Empty, error) {
@@ -26,7 +43,8 @@ func (r *Replica) runScrub() {
 			})
 			r.shrinkDatabase(r.ctx, layerID)
 		}
-	}
+		return wait.Never
+	})
 }
 
 // newScrubCursor returns a function that cycles through the results of getStoredLayerID. It starts

@@ -10,6 +10,7 @@
 package replica
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -50,9 +51,10 @@ type Config struct {
 
 // Store holds the data shard replicas of one node.
 type Store struct {
-	config   Config
-	catalogs *catalogdb.DB
-	replicas sync.Map // model.ShardID -> *Replica
+	config    Config
+	catalogs  *catalogdb.DB
+	replicas  sync.Map // model.ShardID -> *Replica
+	stopScrub context.CancelFunc
 
 	replaySlots        *semaphore.Weighted
 	databaseWriteSlots *semaphore.Weighted
@@ -67,10 +69,13 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{
-		config: config, catalogs: catalogs,
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Store{
+		config: config, catalogs: catalogs, stopScrub: cancel,
 		replaySlots: semaphore.NewWeighted(maxConcurrentReplays), databaseWriteSlots: semaphore.NewWeighted(maxConcurrentDatabaseWrites),
-	}, nil
+	}
+	go s.runScrub(ctx)
+	return s, nil
 }
 
 // RegisterMethods serves the replicas to other nodes and to this node's workers.
@@ -89,6 +94,7 @@ func (s *Store) RegisterMethods(workerMux *transport.Mux) {
 
 // Close stops the replicas' background work. It follows the host's Close.
 func (s *Store) Close() error {
+	s.stopScrub()
 	for _, value := range s.replicas.Range {
 		value.(*Replica).stop()
 	}

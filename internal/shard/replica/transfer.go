@@ -83,6 +83,7 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 	r.fetchMutex.Lock()
 	defer r.fetchMutex.Unlock()
 	defer func() { r.fetchEndTime = time.Now() }()
+	defer r.incomingCleanup.Notify()
 	var databases []model.LayerID
 	hasCollections := false
 	export, err := r.openExport(ctx, source)
