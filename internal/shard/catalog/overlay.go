@@ -21,7 +21,7 @@ type Store interface {
 }
 
 // cachedRowCount bounds the decoded rows of the Store that one shard keeps. Each repository in
-// use has two, of about 800 bytes together.
+// use has up to four, of about 1 KB together.
 const cachedRowCount = 4096
 
 // overlay holds the rows written since the last checkpoint, decoded, above a Store.
@@ -33,6 +33,7 @@ type overlay struct {
 	sortedRows *btree.BTreeG[*dirtyRow]
 	shadowed   *shadowedRanges
 	// storedRows caches rows of the Store. It has no key of rows, so a checkpoint changes none of them.
+	// Reads do not reorder it, which would cost more cache misses than the lookup.
 	storedRows *lru.Cache[string, any]
 	// applied is the index of the entry being applied, captured that of the last checkpoint begun.
 	applied, captured uint64
@@ -117,12 +118,13 @@ func getRow[T any, P rowPointer[T]](o *overlay, key string) P {
 		value, _ := row.value.(P)
 		return value
 	}
-	if cached, found := o.storedRows.Get(key); found {
+	if cached, found := o.storedRows.Peek(key); found {
 		return cached.(P)
 	}
 	data := o.store.Get(key)
 	if data == nil {
-		if strings.HasPrefix(key, revocationTable) { // Every request asks for the row of its token.
+		// Every request, or every push, asks for these rows of its token.
+		if strings.HasPrefix(key, revocationTable) || strings.HasPrefix(key, pushRecordUsageTable) {
 			o.storedRows.Add(key, P(nil))
 		}
 		return nil

@@ -26,3 +26,20 @@ func TestIsRevoked_readsTheStoreOnceAndSeesALaterRevocation(t *testing.T) {
 	require.True(t, isRevoked())
 	require.Equal(t, 2, readCount)
 }
+
+func TestGetPushRecordUsage_readsTheStoreOnceAndSeesLaterUsage(t *testing.T) {
+	store := MemoryStore{}
+	c, token, readCount := New(store, 0, nullObserver{}), model.TokenID{1}, 0
+	getUsage := func() int64 { return c.WithReadHook(func() { readCount++ }).GetPushRecordUsage(token) }
+	for range 3 {
+		require.Zero(t, getUsage())
+	}
+	require.Equal(t, 1, readCount)
+
+	c.addTokenUsage(pushRecordUsageTable, token, pushRecordBytes)
+	checkpoint := c.BeginCheckpoint()
+	store.Write(checkpoint.ListRows())
+	c.FinishCheckpoint(checkpoint)
+	require.EqualValues(t, pushRecordBytes, getUsage())
+	require.Equal(t, 2, readCount)
+}

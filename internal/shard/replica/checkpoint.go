@@ -157,7 +157,10 @@ func (r *Replica) writeEffectBatches(ctx context.Context, update catalog.Databas
 		if err != nil {
 			return err
 		}
-		request := &actorapi.CheckpointRequest{Repo: update.Repo, FirstSeq: logged.FirstSeq, Effects: effects, RowIndexes: rowIndexes}
+		request := &actorapi.CheckpointRequest{
+			Repo: update.Repo, FirstSeq: logged.FirstSeq, Effects: effects, RowIndexes: rowIndexes,
+			ClusterVersion: r.config.Directory.GetClusterVersion(),
+		}
 		if err := write(request); err != nil {
 			return err
 		}

@@ -57,7 +57,7 @@ func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (i
 		return false, err
 	}
 	last, isValid := readLastTrailer(file, header, request.Repo)
-	if !isValid || last.seq+1 != request.FirstSeq || last.journalSize+uint64(addedSize) > maxJournalBytes {
+	if !isValid || last.seq+1 != request.FirstSeq || last.journalSize+uint64(addedSize) > getJournalLimit(request.ClusterVersion) {
 		return false, nil
 	}
 	return true, writeDurably(file, appendFrames(make([]byte, 0, addedSize), request.Repo, last, request.Effects))
@@ -68,7 +68,8 @@ func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (i
 // interrupted call leaves a damaged file, which is then rebuilt from the log.
 func CreateWithJournal(dataDirectory string, request *actorapi.CheckpointRequest) (isCreated bool, err error) {
 	template, err := getTemplate()
-	if err != nil || request.FirstSeq != 1 || len(request.RowIndexes) > 0 || frameOverhead+countFrameBytes(request.Effects) > maxJournalBytes {
+	if err != nil || request.FirstSeq != 1 || len(request.RowIndexes) > 0 ||
+		uint64(frameOverhead+countFrameBytes(request.Effects)) > getJournalLimit(request.ClusterVersion) {
 		return false, err
 	}
 	file, err := openFile(GetPath(dataDirectory, request.Repo), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)

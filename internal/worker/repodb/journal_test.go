@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func (h *history) appendEffects(firstSeq, lastSeq uint64) bool {
@@ -119,4 +120,31 @@ func TestPreserveEffects_keepsEffectsAndFileStaysDamaged(t *testing.T) {
 	}
 	require.False(t, h.appendEffects(9, 10))
 	require.Equal(t, status.Corrupt, status.GetCode(h.compareVersion(8)))
+}
+
+func TestAppendEffects_exceedsWhatVersion4ReadsOnlyFromVersion5(t *testing.T) {
+	const effectCount = 400
+	for clusterVersion, expectedLimit := range map[model.ClusterVersion]int{model.ClusterVersion4: 64 << 10, model.ClusterVersion5: 256 << 10} {
+		h := newHistory(t, 1, effectCount, 2500, 100)
+		require.NoError(t, CreateShardDirectory(GetShardDirectory(h.directory, h.repo.Shard())))
+		writeJournal := func(write func(string, *actorapi.CheckpointRequest) (bool, error), firstSeq, lastSeq uint64) bool {
+			request := h.newRequest(firstSeq, lastSeq)
+			request.ClusterVersion = clusterVersion
+			isWritten, err := write(h.directory, request)
+			require.NoError(t, err)
+			return isWritten
+		}
+		var lastSeq uint64
+		for frameOverhead+countFrameBytes(h.effects[:lastSeq+1]) <= expectedLimit {
+			lastSeq++
+		}
+		require.False(t, writeJournal(CreateWithJournal, 1, lastSeq+1))
+		require.True(t, writeJournal(CreateWithJournal, 1, lastSeq-1))
+		require.True(t, writeJournal(AppendEffects, lastSeq, lastSeq))
+		require.False(t, writeJournal(AppendEffects, lastSeq+1, lastSeq+1))
+		require.NoError(t, h.verify(lastSeq))
+		require.NoError(t, h.compareVersion(lastSeq))
+		require.NoError(t, h.checkpoint(lastSeq+1, effectCount))
+		require.NoError(t, h.compareVersion(effectCount))
+	}
 }

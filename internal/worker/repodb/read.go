@@ -25,6 +25,9 @@ func Load(account *budget.Account, dataDirectory string, layerID model.LayerID, 
 		if loaded, err = r.readLayer(account, chosen); err != nil {
 			return err
 		}
+		if err := account.Charge(int64(countFrameBytes(r.journal))); err != nil {
+			return err
+		}
 		effects, err := r.decodeJournalEffects(layerID.Seq)
 		if err != nil {
 			return err

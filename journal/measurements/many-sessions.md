@@ -1,0 +1,47 @@
+# The cost of many live sessions
+
+## Problem
+
+An operation of the main job cost 270 to 460 µs more with 30,000 live sessions than with 1,500, and that had not been profiled.
+
+## Method
+
+Four nodes shared four vCPUs of a busy guest, with client TLS, at saturation. They had 500 sessions, or 10,000, which is the
+2,500 for each core of the full scenario. `perf record -g` sampled nodes and workers, with their time in the kernel, at 997 Hz.
+The speed of the guest varied by a third, so samples are scaled such that X25519, whose work is constant, takes 110 µs.
+
+## Profile of e6fe616
+
+| µs for each operation | 500 sessions | 10,000, first 35 s | 10,000, after 80 s |
+| --- | --: | --: | --: |
+| Node: TLS handshake | 259 | 267 | 269 |
+| Node: the rest of a client's connection | 312 | 322 | 315 |
+| Node: calls, Raft and the log | 251 | 301 | 252 |
+| Node: checkpoints | 0 | 23 | 29 |
+| Node: scheduler, collector and the rest | 123 | 129 | 141 |
+| Workers: checkpoints, with SQLite | 0 | 40 and more | 55 |
+| Workers: pushes, activations, collector and wake-ups | 91 | Up to 244 | 138 |
+| **Sum** | **1,036** | **1,326** | **1,199** |
+
+So the extra cost has two parts. About 130 µs end within a minute after the set-up, which is where the earlier windows of 4 s lay.
+The set-up visits each session once, so its actors have been evicted, and the pool of workers has not grown yet.
+About 160 µs last, and checkpoints are half of them.
+
+Wrong guess: that evictions dominate. Once the pool has grown, all actors are resident, and finding or loading them takes 3 µs.
+
+## A journal that holds a session
+
+A session pushes 125 KB of effects, and a database's journal held 64 KiB. So each of three replicas copied the file and updated
+its tables through SQLite once or twice for every session, although most sessions are deleted soon afterwards. From cluster version 5 the
+journal holds 256 KiB, and a typical session only ever appends.
+
+The invariant is unchanged: a reader sees every frame that a writer has synced. A node of version 4 reads only 64 KiB, and
+receives files through snapshots and repair, so writers keep that limit until the cluster is at version 5. Readers always accept the larger one.
+Activations, ref events, verification, pruning, erasure, backups and salvage all use that one reader. An activation now charges the
+journal to its call's memory account.
+
+## Absent catalog rows
+
+Each push asked twice whether its token has push records. The row is usually absent, and only absent revocations were cached, so both
+questions went to Pebble once a checkpoint had created tables there. That took 18 µs an operation, and moved the push advertisement
+off the goroutine that had received it. The absence is now cached. The cache also no longer reorders its entries on a hit.
