@@ -128,6 +128,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Where the time goes in the main job at full size](measurements/full-size-main-job.md)
 - [The cost of one catalog record for each Git landing](measurements/landing-records.md)
 - [The cost of the main job](measurements/main-job.md)
+- [The cost of many live sessions](measurements/many-sessions.md)
 - [Measurements of release 0b2bdf3](measurements/measurements-0b2bdf3.md)
 - [Runs behind the current figures](measurements/measurements.md)
 - [The tail of the mixed scenario](measurements/mixed-scenario.md)
