@@ -40,6 +40,13 @@ func (s *simulation) waitForConvergence() {
 	s.runUntil("P8", "healthy shards", s.areShardsHealthy)
 }
 
+// waitForSleep requires that a healthy cluster without requests has no awake replica.
+func (s *simulation) waitForSleep() {
+	s.runUntil("P8", "sleeping replicas", func() bool {
+		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process != nil && n.process.core.CountAwakeReplicas() > 0 })
+	})
+}
+
 func (s *simulation) areShardsHealthy() bool {
 	return !slices.ContainsFunc(s.placement.Shards, s.isUnhealthy)
 }

@@ -113,7 +113,10 @@ func (p *process) scheduleTask(delay time.Duration, task func()) {
 
 func (p *process) scheduleTick(skippedCount int) {
 	p.scheduleTask(time.Duration(1+skippedCount)*p.node.tickInterval, func() {
-		p.core.Tick()
+		awakeCount := p.core.CountAwakeReplicas()
+		if p.core.Tick(); p.faults.isEnabled && p.core.CountAwakeReplicas() < awakeCount {
+			p.counters["sleep"]++
+		}
 		p.scheduleTick(p.core.SkipIdleTicks())
 	})
 }

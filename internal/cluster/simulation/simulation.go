@@ -132,6 +132,7 @@ func Run(options Options) (counters Counters, err error) {
 	s.runFor(faultDuration)
 	s.endFaults()
 	s.checkFinalState()
+	s.waitForSleep()
 	s.counters["events"] = int(s.eventCount)
 	return s.counters, nil
 }

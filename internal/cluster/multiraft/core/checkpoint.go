@@ -39,6 +39,7 @@ func (r *Replica) canStartCheckpoint() bool {
 }
 
 func (r *Replica) startCheckpoint() {
+	r.wake()
 	r.checkpoint.runningIndex = r.dispatched.Index
 	r.application.StartCheckpoint(r.dispatched)
 }

@@ -17,8 +17,13 @@ const (
 // compactionState paces the checkpoints and truncations that bound the shared log.
 type compactionState struct {
 	lastEntryTick uint64
-	// The last paced checkpoint started at lastCheckpointTick, when the log ended at lastCheckpointOffset.
-	lastCheckpointOffset, lastCheckpointTick uint64
+	// The last paced checkpoint started when the log ended at lastCheckpointOffset.
+	lastCheckpointOffset uint64
+	// Up to creditTick, each tick has added the number of groups with unsaved entries to checkpointCredit.
+	// A paced checkpoint costs checkpointTicks of it.
+	checkpointCredit, creditTick uint64
+	// startOffset is the start of the log after the last truncation.
+	startOffset uint64
 	// The offsets [statesStart, statesEnd) hold the last copy of all states and tombstones.
 	statesStart, statesEnd uint64
 	// isShrinkPending is set if that copy shares its file with older entries.
@@ -41,7 +46,8 @@ func (r *Replica) getOffsetAfter(index uint64) uint64 {
 func (n *Node) scheduleCheckpoints() {
 	var oldest *Replica
 	var oldestAge, activeCount, runningCount uint64
-	for _, r := range n.replicas {
+	activeCount = uint64(max(len(n.unsavedSleepers)-1, 0))
+	for r := range n.iterateLogHolders {
 		r.startRequiredCheckpoint()
 		age := n.log.endOffset - r.getOffsetAfter(r.checkpoint.durableIndex)
 		if age == 0 {
@@ -53,16 +59,17 @@ func (n *Node) scheduleCheckpoints() {
 			oldest, oldestAge = r, age
 		}
 	}
+	c := &n.compaction
+	c.checkpointCredit, c.creditTick = min(c.checkpointCredit+(n.now-c.creditTick)*activeCount, checkpointTicks+activeCount), n.now
 	if oldest == nil || runningCount >= maxRunningCheckpoints {
 		return
 	}
 	target := n.config.CheckpointBytes
-	isDueBy := func(period, age, distance uint64) bool { return age >= period/2 && distance >= period/activeCount }
-	isDue := isDueBy(target, oldestAge, n.log.endOffset-n.compaction.lastCheckpointOffset) ||
-		isDueBy(checkpointTicks, n.now-oldest.checkpoint.savedTick, n.now-n.compaction.lastCheckpointTick)
+	isDue := oldestAge >= target/2 && n.log.endOffset-c.lastCheckpointOffset >= target/activeCount ||
+		n.now-oldest.checkpoint.savedTick >= checkpointTicks/2 && c.checkpointCredit >= checkpointTicks
 	delaysErasure := n.log.endOffset-oldestAge < n.compaction.erasure.checkpointOffset
 	if isDue || oldestAge >= target+target/2 || (delaysErasure || n.isIdle()) && runningCount == 0 {
-		n.compaction.lastCheckpointOffset, n.compaction.lastCheckpointTick = n.log.endOffset, n.now
+		c.lastCheckpointOffset, c.checkpointCredit = n.log.endOffset, max(c.checkpointCredit, checkpointTicks)-checkpointTicks
 		oldest.startCheckpoint()
 	}
 }
@@ -90,12 +97,14 @@ func (n *Node) truncateLog() {
 		return
 	}
 	offset := n.log.endOffset
-	for _, r := range n.replicas {
+	for r := range n.iterateLogHolders {
 		offset = min(offset, r.getRetainedOffset())
 	}
-	start := n.log.Truncate(min(offset, n.compaction.statesStart))
-	for _, r := range n.replicas {
-		r.log.dropEntriesBefore(start)
+	if start := n.log.Truncate(min(offset, n.compaction.statesStart)); start != n.compaction.startOffset {
+		n.compaction.startOffset = start
+		for _, r := range n.replicas {
+			r.log.dropEntriesBefore(start)
+		}
 	}
 	canShrink := offset == n.log.endOffset
 	if offset > n.compaction.statesEnd || canShrink && n.compaction.isShrinkPending && n.isIdle() {

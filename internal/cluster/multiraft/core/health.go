@@ -8,7 +8,12 @@ const (
 	heartbeatSlowLog
 	// heartbeatOmitsNext is sent from cluster version 3; see canOmitHeartbeat.
 	heartbeatOmitsNext
+	// heartbeatOmitsSleepers means that the batch lacks the claims and supports of sleeping replicas.
+	heartbeatOmitsSleepers
 )
+
+// heartbeatDigestShift locates the digest in the flags. Releases before cluster version 5 ignore those bits.
+const heartbeatDigestShift = 32
 
 // A log counts as slow for slowLogTicks after a sync has taken slowSyncTicks.
 const (

@@ -1,40 +1,26 @@
 package core
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-
-	"gitfleet/internal/model"
 )
 
-// sendHeartbeats sends one heartbeat to each peer. It carries a claim for every group that this
-// node leads and a support for every group in which it follows that peer. A claim or support that
-// changes nothing does not reach Raft, so an idle group sleeps without a protocol for it.
+// sendHeartbeats sends one heartbeat to each peer. It carries a claim for every awake group that this
+// node leads and a support for every one in which it follows that peer. A claim or support that
+// changes nothing does not reach Raft.
 func (n *Node) sendHeartbeats() {
 	n.nextHeartbeatTick, n.hasAnnouncedOmission = n.now+HeartbeatTicks, n.canOmitHeartbeat()
-	for _, r := range n.replicas {
-		for _, members := range [][]model.NodeID{r.dispatched.Voters, r.dispatched.Learners} {
-			for _, member := range members {
-				if member != n.config.Self {
-					n.getPeer(member).isShared = true
-				}
-			}
-		}
-		if l := r.leadership; l != nil {
-			l.caughtUpIndex, l.heartbeatCommit = l.heartbeatCommit, r.log.commit
-			r.sendClaims()
-		} else if r.leader != 0 {
-			n.addMessage(r.leader, messageSupport, r.shard, r.log.term, r.snapshot.minimumIndex)
-			n.getPeer(r.leader).isShared = true
-		}
-		if r.leadership != nil || n.hasNetworkFault() { // The reports keep leaderships from returning during the fault.
-			r.querySilentVoters()
-		}
-	}
-	flags := model.ShardID(n.getHeartbeatFlags())
+	n.updateDigests()
+	n.updateConditions()
+	n.awakeReplicas = slices.DeleteFunc(n.awakeReplicas, (*Replica).sendHeartbeatOrSleep)
 	for _, p := range n.peers {
+		p.isShared = p.isShared || p.sleep.memberCount+p.sleep.sleeperCount > 0
 		if p.isShared || n.now-p.lastRequestTick < peerTimeoutTicks {
-			n.addMessage(p.id, messageHeartbeat, flags, encodeBool(p.isShared), encodeBool(n.canLead()))
+			flags := n.getHeartbeatFlags() | encodeBool(p.sleep.sleeperCount > 0)*heartbeatOmitsSleepers | uint64(p.sleep.digest)<<heartbeatDigestShift
+			n.openBatch(p)
+			p.batch = appendIntegers(p.batch, messageHeartbeat, flags, encodeBool(p.isShared), encodeBool(n.canLead()))
 		}
 		if !p.isShared {
 			p.sharedSinceTick, p.isReported = 0, false
@@ -45,13 +31,34 @@ func (n *Node) sendHeartbeats() {
 	}
 }
 
+// sendHeartbeatOrSleep reports whether the replica has fallen asleep. A leader first sends its commit index.
+// If that claim is lost, the follower stays awake, and its support wakes the leader.
+func (r *Replica) sendHeartbeatOrSleep() (isAsleep bool) {
+	n, l := r.node, r.leadership
+	if l != nil {
+		l.caughtUpIndex, l.heartbeatCommit = l.heartbeatCommit, r.log.commit
+		r.sendClaims()
+	}
+	if r.trySleep() {
+		return true
+	}
+	r.visitMembers(func(p *peer) { p.isShared = true })
+	if l == nil && r.leader != 0 {
+		n.addMessage(r.leader, messageSupport, r.shard, r.log.term, r.snapshot.minimumIndex).isShared = true
+	}
+	if l != nil || n.hasNetworkFault() { // The reports keep leaderships from returning during the fault.
+		r.querySilentVoters()
+	}
+	return false
+}
+
 func (r *Replica) sendClaims() {
 	r.visitFollowers(func(f *follower, progress tracker.Progress) {
 		r.node.addMessage(f.peer.id, messageClaim, r.shard, r.log.term, min(progress.Match, r.log.commit))
 	})
 }
 
-// handleHeartbeat starts elections in the groups that from has stopped claiming.
+// handleHeartbeat starts elections in the groups that from has stopped claiming, or stands for its omitted supports.
 func (n *Node) handleHeartbeat(from *peer, flags uint64, expectsHeartbeats, canLead bool) {
 	from.rejectsLeadership, from.isLogSlow = !canLead, flags&heartbeatSlowLog != 0
 	from.hasAnnouncedOmission = flags&heartbeatOmitsNext != 0
@@ -62,9 +69,15 @@ func (n *Node) handleHeartbeat(from *peer, flags uint64, expectsHeartbeats, canL
 	if expectsHeartbeats {
 		from.lastRequestTick = n.now
 	}
-	for _, r := range n.replicas {
-		r.processReady()
-		if r.leader == from.id && r.claimSequence != from.receivedSequence {
+	from.sleep.remoteDigest = uint32(flags >> heartbeatDigestShift)
+	n.updateCondition(from)
+	omitsSleepers := flags&heartbeatOmitsSleepers != 0
+	for _, r := range n.awakeReplicas {
+		if r.processReady(); r.leadership != nil && omitsSleepers {
+			if f := r.findFollower(from.id); f != nil && f.supportSequence != from.receivedSequence {
+				r.handleSupport(from, r.log.term, 0)
+			}
+		} else if r.leader == from.id && r.claimSequence != from.receivedSequence && !omitsSleepers {
 			r.forgetLeader()
 		}
 	}
@@ -86,10 +99,14 @@ func (r *Replica) handleClaim(from *peer, term, commit uint64) {
 }
 
 // handleSupport retransmits whatever the follower lacks.
-func (r *Replica) handleSupport(from model.NodeID, term, minimumSnapshotIndex uint64) {
-	if r.markFollowerHeard(from, term) == nil {
+func (r *Replica) handleSupport(sender *peer, term, minimumSnapshotIndex uint64) {
+	from := sender.id
+	f := r.markFollowerHeard(from, term)
+	if f == nil {
 		return
 	}
+	r.wake()
+	f.supportSequence = sender.receivedSequence
 	switch progress := r.getProgress(from); {
 	case minimumSnapshotIndex > r.log.commit && minimumSnapshotIndex <= r.log.getLast().index:
 		// The follower had applied that entry, and this leader may need it to commit anything.

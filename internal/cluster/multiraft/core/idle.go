@@ -19,7 +19,7 @@ func (n *Node) SkipIdleTicks() int {
 
 // isQuiescent reports whether the node is idle and its groups only exchange heartbeats.
 func (n *Node) isQuiescent() bool {
-	return n.isIdle() && !n.HasUnsyncedRecords() && !slices.ContainsFunc(n.replicas, (*Replica).needsEveryTick)
+	return n.isIdle() && !n.HasUnsyncedRecords() && !slices.ContainsFunc(n.awakeReplicas, (*Replica).needsEveryTick)
 }
 
 // Heartbeats are most of an idle node's CPU time, so a quiescent node omits every second one. It
@@ -49,7 +49,7 @@ func (n *Node) creditOmittedHeartbeats() {
 		advance(&p.lastHeardTick)
 		advance(&p.lastHealthyTick)
 		advance(&p.lastRequestTick)
-		for _, r := range n.replicas {
+		for _, r := range n.awakeReplicas {
 			if r.leadership == nil {
 				continue
 			}

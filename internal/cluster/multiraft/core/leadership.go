@@ -36,6 +36,8 @@ type follower struct {
 	// requestedRound and confirmedRound are the last read rounds sent and answered.
 	requestedRound, confirmedRound uint64
 	acknowledgedIndex              uint64
+	// supportSequence is the sequence number of the batch with the last support.
+	supportSequence uint64
 }
 
 func (r *Replica) beginLeadership() {
@@ -171,6 +173,7 @@ func (r *Replica) tickLeader() {
 // TransferLeadership starts a transfer to the voter node. Proposals are refused until it
 // completes or times out.
 func (r *Replica) TransferLeadership(node model.NodeID) error {
+	r.wake()
 	if r.processReady(); r.leader == node {
 		return nil
 	}

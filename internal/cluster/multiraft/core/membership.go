@@ -73,6 +73,7 @@ func (r *Replica) writeCommittedChange(term uint64, change MembershipChange, nod
 // ChangeMembership proposes change like Propose. It succeeds at once if node already has the
 // requested role, and fails with Unavailable if the change has to be repeated later.
 func (r *Replica) ChangeMembership(change MembershipChange, node model.NodeID, proposal Proposal) {
+	r.wake()
 	r.processReady()
 	if isNeeded, err := r.checkMembershipChange(change, node); !isNeeded {
 		proposal.Complete(nil, err)

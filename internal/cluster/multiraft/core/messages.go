@@ -11,8 +11,8 @@ const (
 	// messageRaft: see sendRaftMessage.
 	messageRaft = iota + 1
 	// messageHeartbeat: whether the sender expects heartbeats, whether it can lead. It follows all
-	// claims and supports that the sender has for the receiver, in the same batch. Its shard field
-	// holds flags.
+	// claims and supports that the sender's awake replicas have for the receiver, in the same batch. Its shard field
+	// holds flags and a digest.
 	messageHeartbeat
 	// messageClaim: term, commit index. The sender leads the group.
 	messageClaim
@@ -33,7 +33,8 @@ const (
 
 // dispatchMessage decodes and handles the next message of a batch.
 func (n *Node) dispatchMessage(from *peer, d *decoder) {
-	kind, shard := d.readRecordPrefix()
+	kind, shardField := d.readInteger(), d.readInteger()
+	shard := model.ShardID(shardField)
 	r := n.replicasByShard[shard]
 	if r != nil && kind != messageRaft {
 		r.processReady()
@@ -45,14 +46,14 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 			r.handleRaftMessage(message)
 		}
 	case messageHeartbeat:
-		n.handleHeartbeat(from, uint64(shard), d.readBool(), d.readBool())
+		n.handleHeartbeat(from, shardField, d.readBool(), d.readBool())
 	case messageClaim:
 		if term, commit := d.readInteger(), d.readInteger(); isDeliverable() && r.acceptEpoch(from.id, term) {
 			r.handleClaim(from, term, commit)
 		}
 	case messageSupport:
 		if term, minimumSnapshotIndex := d.readInteger(), d.readInteger(); isDeliverable() {
-			r.handleSupport(from.id, term, minimumSnapshotIndex)
+			r.handleSupport(from, term, minimumSnapshotIndex)
 		}
 	case messageReadRequest:
 		if term, round := d.readInteger(), d.readInteger(); isDeliverable() {

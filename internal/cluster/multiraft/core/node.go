@@ -23,6 +23,9 @@ type Node struct {
 	peersByID       map[model.NodeID]*peer
 	tombstones      map[model.ShardID]report
 
+	// awakeReplicas do not sleep. unsavedSleepers do, and have entries that no checkpoint covers.
+	awakeReplicas   []*Replica
+	unsavedSleepers sleeperHeap
 	// changedReplicas and addressedPeers have work for Flush.
 	changedReplicas []*Replica
 	addressedPeers  []*peer
@@ -75,6 +78,7 @@ func (n *Node) OpenReplica(shard model.ShardID, application Application, checkpo
 	log.shared = &n.log
 	r := &Replica{node: n, shard: shard, application: application, log: log}
 	n.replicas, n.replicasByShard[shard] = append(n.replicas, r), r
+	n.awakeReplicas = append(n.awakeReplicas, r)
 	if _, wasRemoved := n.tombstones[shard]; len(bootstrapVoters) > 0 && checkpoint.Index == 0 &&
 		log.term == 0 && log.getLast().index == 0 && !wasRemoved {
 		r.writeBootstrapEntry(1, bootstrapVoters)
@@ -94,7 +98,8 @@ func (n *Node) StopReplica(r *Replica) {
 	n.tombstones[r.shard] = tombstone
 	n.writeTombstone(r.shard)
 	delete(n.replicasByShard, r.shard)
-	n.replicas = slices.DeleteFunc(n.replicas, func(other *Replica) bool { return other == r })
+	isStopped := func(other *Replica) bool { return other == r }
+	n.replicas, n.awakeReplicas = slices.DeleteFunc(n.replicas, isStopped), slices.DeleteFunc(n.awakeReplicas, isStopped)
 }
 
 // ForgetReplica records that the stopped replica of shard has been destroyed.
@@ -123,7 +128,8 @@ func (n *Node) Tick() {
 	} else if n.now-n.lastSyncTick >= slowSyncTicks {
 		n.lastSlowSyncTick = n.now
 	}
-	for _, r := range n.replicas {
+	n.updateConditions()
+	for _, r := range n.awakeReplicas {
 		r.tickRejoin()
 		r.tickLeadership()
 	}
@@ -193,7 +199,7 @@ func (n *Node) StartLeadershipTransfer() {
 	n.advanceReplicas()
 	n.leadershipTransferTick = n.now
 	n.sendHeartbeats()
-	for _, r := range n.replicas {
+	for _, r := range n.awakeReplicas {
 		r.transferToSuccessor()
 	}
 }
@@ -201,7 +207,7 @@ func (n *Node) StartLeadershipTransfer() {
 // IsLeadershipTransferComplete reports whether every leadership that has a successor has moved.
 func (n *Node) IsLeadershipTransferComplete() bool {
 	n.advanceReplicas()
-	return !slices.ContainsFunc(n.replicas, func(r *Replica) bool {
+	return !slices.ContainsFunc(n.awakeReplicas, func(r *Replica) bool {
 		return r.findSuccessor() != 0 || r.leader == 0 && n.now < r.transferDeadline
 	})
 }

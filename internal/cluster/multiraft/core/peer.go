@@ -50,6 +50,7 @@ type peer struct {
 	// unansweredReadCount counts the batches with read requests since the last read response.
 	unansweredReadCount int
 	lastReadSequence    uint64
+	sleep               peerSleepState
 }
 
 func (n *Node) getPeer(id model.NodeID) *peer {
@@ -123,7 +124,7 @@ func (n *Node) acceptBatch(p *peer, sender, receiver session, sequence uint64) b
 		if p.remote.bootID != 0 {
 			p.generation++
 		}
-		p.receivedSequence = 0
+		p.receivedSequence, p.sleep.remoteDigest = 0, 0
 	}
 	if sequence <= p.receivedSequence {
 		return false

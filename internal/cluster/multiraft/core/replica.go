@@ -49,6 +49,7 @@ type Replica struct {
 	rejoin           *rejoin
 	checkpoint       checkpointState
 	snapshot         snapshotState
+	sleep            sleepState
 }
 
 // Status describes a replica. Callers do not modify its slices.
@@ -71,6 +72,7 @@ type Status struct {
 // GetStatus returns the replica's current status.
 func (r *Replica) GetStatus() Status {
 	r.processReady()
+	r.creditSupports()
 	current := Status{Leader: r.leader, Term: r.log.term, Applied: r.applied, Voters: r.dispatched.Voters,
 		Learners: r.dispatched.Learners, Recovering: r.rejoin != nil || r.snapshot.isRunning}
 	current.IsVoter = r.isVoter() && !r.isExcludedByLaterEpoch() && slices.Contains(r.getLatestVoters(), r.node.config.Self)
@@ -124,6 +126,7 @@ func (r *Replica) close() {
 
 // stopRaft drops Raft's volatile state and unsent output, as a crash would.
 func (r *Replica) stopRaft() {
+	r.wake()
 	r.raft, r.heldResponses, r.applyResponses = nil, nil, nil
 	r.reportedTerm.Store(0)
 	r.setLeader(0)
@@ -149,6 +152,7 @@ func (r *Replica) restartInTerm(term uint64) {
 
 func (r *Replica) markChanged() {
 	if !r.isChanged {
+		r.wake()
 		r.isChanged = true
 		r.node.changedReplicas = append(r.node.changedReplicas, r)
 	}

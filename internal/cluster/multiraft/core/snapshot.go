@@ -51,6 +51,7 @@ func (r *Replica) handleSnapshotOffer(offer snapshotOffer) {
 	if offer.term < r.log.term {
 		return
 	}
+	r.wake()
 	r.snapshot.offer = offer
 	if offer.checkpoint.index <= r.log.commit || r.log.hasEntry(offer.checkpoint) {
 		// Raft acknowledges the entry in response to an append that follows it.

@@ -24,13 +24,13 @@ func (r *Replica) listTail() []indexedEntry {
 // copyOldTails keeps the originals until the copies are durable, because truncateLog waits for the sync of copyStates.
 func (n *Node) copyOldTails() {
 	var tailBytes uint64
-	for _, r := range n.replicas {
+	for _, r := range n.awakeReplicas {
 		for _, entry := range r.listTail() {
 			tailBytes += uint64(entry.location.Size)
 		}
 	}
 	maxAge, hasCopied := tailCopyFactor*(n.config.CheckpointBytes+tailBytes), false
-	for _, r := range n.replicas {
+	for _, r := range n.awakeReplicas {
 		tail := r.listTail()
 		if len(tail) > 0 && (n.log.endOffset-tail[0].location.Offset > maxAge || tail[0].location.Offset < n.compaction.erasure.checkpointOffset) {
 			hasCopied = r.log.copyEntries(tail) || hasCopied
