@@ -27,10 +27,13 @@ import (
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/idlepool"
 	"gitfleet/internal/support/socket"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/support/wait"
 )
 
 const (
+	// cpusPerAcceptor keeps each accepting goroutine below a third of a CPU. See journal/design/acceptors.md.
+	cpusPerAcceptor     = 16
 	acceptRetryInterval = 250 * time.Millisecond
 	// shutdownGrace lets a Git command that has sent its first request send the others.
 	shutdownGrace        = time.Second
@@ -68,9 +71,11 @@ type Config struct {
 
 // Server serves the connections of one listener.
 type Server struct {
-	config     Config
-	goroutines *idlepool.Pool[*connection]
-	limiter    *connlimit.Limiter
+	config Config
+	// acceptorCount goroutines take turns at the listener, and set up their connections in parallel.
+	acceptorCount int
+	goroutines    *idlepool.Pool[*connection]
+	limiter       *connlimit.Limiter
 	// accepting ends when Shutdown starts.
 	accepting     context.Context
 	stopAccepting context.CancelFunc
@@ -86,7 +91,8 @@ type Server struct {
 // New returns a server without a listener.
 func New(config Config) *Server {
 	s := &Server{
-		config: config, goroutines: idlepool.New((*connection).serve), removals: wait.NewSignal(),
+		config: config, acceptorCount: (threads.GetLimit() + cpusPerAcceptor - 1) / cpusPerAcceptor,
+		goroutines: idlepool.New((*connection).serve), removals: wait.NewSignal(),
 		limiter: connlimit.NewLimiter("client", config.MaxConnections), connections: map[*connection]struct{}{},
 	}
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
@@ -96,7 +102,15 @@ func New(config Config) *Server {
 // Serve accepts the connections of a result of Listen until Shutdown.
 func (s *Server) Serve(listening net.Listener) {
 	context.AfterFunc(s.accepting, func() { listening.Close() })
-	l, buffer := listening.(*listener), make([]byte, inputBufferBytes)
+	var acceptors sync.WaitGroup
+	for range s.acceptorCount {
+		acceptors.Go(func() { s.acceptConnections(listening.(*listener)) })
+	}
+	acceptors.Wait()
+}
+
+func (s *Server) acceptConnections(l *listener) {
+	buffer := make([]byte, inputBufferBytes)
 	for s.waitForCapacity() {
 		accepted, err := l.acceptDescriptor()
 		if err == nil {
