@@ -7,6 +7,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 
 ## Design
 
+- [Accepting connections on a large node](design/acceptors.md)
 - [Admission control](design/admission-control.md)
 - [Checkpoints that append pages](design/appended-pages.md)
 - [Resolving an unanswered write](design/attempts.md)
