@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 // application implements core.Application: it runs the calls of one StateMachine in order, and has a goroutine only meanwhile.
 type application struct {
 	host         *Host
+	shard        model.ShardID
 	stateMachine StateMachine
 	replica      *core.Replica
 
@@ -86,6 +88,7 @@ func (a *application) stop() {
 }
 
 func (a *application) SetLeader(leader model.NodeID, servingTerm uint64) {
+	a.host.changedShards.add(a.shard)
 	a.leader.Store(uint64(leader))
 	if a.servingTerm.Swap(servingTerm) < servingTerm {
 		electionsWonTotal.Inc()
@@ -93,6 +96,9 @@ func (a *application) SetLeader(leader model.NodeID, servingTerm uint64) {
 }
 
 func (a *application) StartApply(entries []core.CommittedEntry) {
+	if slices.ContainsFunc(entries, func(entry core.CommittedEntry) bool { return entry.Data == nil }) {
+		a.host.changedShards.add(a.shard)
+	}
 	a.addTask(func() {
 		a.mutex.Lock()
 		for _, entry := range entries {

@@ -81,6 +81,7 @@ type Host struct {
 	// lifecycleMutex serializes changes of groups.
 	lifecycleMutex  sync.Mutex
 	groups          sync.Map // model.ShardID -> *Group
+	changedShards   shardSet
 	applicationPool *idlepool.Pool[*application]
 
 	ctx        context.Context
@@ -181,6 +182,7 @@ func (h *Host) openGroup(shard model.ShardID, bootstrapVoters []model.NodeID, in
 	}
 	checkpoint := stateMachine.GetCheckpoint()
 	a := newApplication(h, stateMachine, checkpoint.Index)
+	a.shard = shard
 	a.isRunning = true // The first tasks wait until the state machine can find its group.
 	h.executor.submitAndWait(func() {
 		if a.replica = h.node.OpenReplica(shard, a, checkpoint, bootstrapVoters); initializeReplica != nil {
@@ -188,6 +190,7 @@ func (h *Host) openGroup(shard model.ShardID, bootstrapVoters []model.NodeID, in
 		}
 	})
 	h.groups.Store(shard, &Group{host: h, shard: shard, replica: a.replica, application: a})
+	h.changedShards.add(shard)
 	a.goroutines.Add(1)
 	h.applicationPool.Go(a)
 	return nil
@@ -205,6 +208,7 @@ func (h *Host) Remove(shard model.ShardID) error {
 	h.executor.submitAndWait(func() { h.node.StopReplica(group.replica) })
 	group.application.stop()
 	h.groups.Delete(shard)
+	h.changedShards.add(shard)
 	// On a full disk the tombstone becomes durable only after Destroy has freed space.
 	ctx, cancel := context.WithTimeout(h.ctx, tombstoneSyncTimeout)
 	defer cancel()

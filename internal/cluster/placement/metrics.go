@@ -64,10 +64,10 @@ func recordMapMetrics(m *plan.Map) {
 	degradedShardsGauge.Set(float64(degradedCount))
 }
 
-func (s *Service) recordReplicaMetrics(view *mapView) {
+func (s *Service) recordReplicaMetrics() {
 	leaderlessCount := 0
-	for _, shard := range view.localShards {
-		if hasLeader, _ := s.getRole(shard); !hasLeader && !s.isReplicaMoving(&view.Shards[shard]) {
+	for shard := range s.iterateUnsettledLocalShards {
+		if hasLeader, _ := s.getRole(shard.ID); !hasLeader && !s.isReplicaMoving(shard) {
 			leaderlessCount++
 		}
 	}

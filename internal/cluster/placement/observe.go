@@ -171,7 +171,7 @@ func (s *Service) describeNode() *description {
 	view := s.getMap()
 	described := &description{CallerInfo: s.getCallerInfo(), IsReady: s.IsReady(), ShardCount: len(view.Shards), HasReachedSeed: s.hasReachedSeed.Load()}
 	described.Retirements = view.Retirements
-	described.Reachable, described.Unreachable = s.classifyPeers(view)
+	described.Reachable, described.Unreachable = s.classifyPeers()
 	for shard, group := range s.iterateGroups {
 		state := group.GetStatus()
 		replica := replicaState{

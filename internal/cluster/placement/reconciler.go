@@ -57,9 +57,9 @@ func (s *Service) startOperation(ctx context.Context, shard model.ShardID, step 
 }
 
 // joinReplicas creates the missing local groups. An empty group only follows.
-func (s *Service) joinReplicas(ctx context.Context, view *mapView) {
-	for _, shard := range view.localShards {
-		s.startJoin(ctx, shard)
+func (s *Service) joinReplicas(ctx context.Context) {
+	for shard := range s.iterateUnsettledLocalShards {
+		s.startJoin(ctx, shard.ID)
 	}
 }
 
@@ -96,10 +96,14 @@ func (s *Service) joinReplica(shard model.ShardID) error {
 // of each group that this node leads. view must come from the placement leader in this round:
 // leaders that followed maps of different ages would undo each other's steps.
 func (s *Service) reconcileGroups(ctx context.Context, view *mapView) {
-	for id, group := range s.iterateGroups {
+	groups, freeBytes := s.iterateUnsettledGroups, s.getLeaderFreeBytes()
+	if freeBytes < minLeaderFreeBytes {
+		groups = s.iterateGroups
+	}
+	for id, group := range groups {
 		shard := &view.Shards[id]
 		if isServingLeader(group) {
-			s.startNextStep(ctx, shard, group)
+			s.startNextStep(ctx, shard, group, freeBytes)
 		} else if !shard.HasHolder(s.self) {
 			s.startOperation(ctx, shard.ID, plan.Step{Action: "destroy", Node: s.self}, func(ctx context.Context) error {
 				return s.destroyReplica(ctx, shard.ID)
@@ -111,7 +115,7 @@ func (s *Service) reconcileGroups(ctx context.Context, view *mapView) {
 // restoreVoters promotes returned learners in the groups that this node leads. Unlike other steps,
 // that does not need a current map: no leader undoes it while the group lacks a voter.
 func (s *Service) restoreVoters(ctx context.Context, view *mapView) {
-	for id, group := range s.iterateGroups {
+	for id, group := range s.iterateUnsettledGroups {
 		if int(id) >= len(view.Shards) || !isServingLeader(group) {
 			continue
 		}
@@ -123,8 +127,8 @@ func (s *Service) restoreVoters(ctx context.Context, view *mapView) {
 }
 
 // startNextStep changes a group that this node leads. Leaving a nearly full disk comes first.
-func (s *Service) startNextStep(ctx context.Context, shard *plan.Shard, group *multiraft.Group) {
-	state, freeBytes := getGroupState(group), s.getLeaderFreeBytes()
+func (s *Service) startNextStep(ctx context.Context, shard *plan.Shard, group *multiraft.Group, freeBytes int64) {
+	state := getGroupState(group)
 	step, isDiskFull := plan.FindNextStep(shard.Replicas, state), freeBytes < minLeaderFreeBytes
 	if step.Action == plan.AddLearner { // A node that is down cannot be added, and must not delay the others.
 		view := s.getMap()

@@ -102,10 +102,11 @@ type Service struct {
 	synchronizedShards sync.Map
 	// appliedSamples maps a model.ShardID to the appliedSample of hasCopiedEarlierExtents.
 	appliedSamples sync.Map
-	// The next three fields belong to the node loop.
+	// The next four fields belong to the node loop.
 	delegateFailureCount int
 	space                spaceClassifier
 	orphanCheckTime      time.Time
+	unsettled            unsettledShards
 
 	leaderSignal                   wait.Signal
 	hasSynced, isReady, isStopping atomic.Bool

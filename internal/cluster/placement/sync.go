@@ -18,7 +18,8 @@ const callTimeout = 3 * time.Second
 
 // runNodeRound refreshes the cached map and reconciles the local replicas with it.
 func (s *Service) runNodeRound(ctx context.Context) {
-	s.restoreVoters(ctx, s.getMap()) // The calls below can take seconds after a failure.
+	s.updateUnsettledShards(s.getMap())
+	s.restoreVoters(ctx, s.unsettled.view) // The calls below can take seconds after a failure.
 	if s.stopIfDuplicate(ctx) {
 		return
 	}
@@ -35,7 +36,8 @@ func (s *Service) runNodeRound(ctx context.Context) {
 	s.recordConnectivity(err == nil || hasPeerAnswered, isCutOff)
 	s.isCutOff.Store(isCutOff)
 	view := s.getMap()
-	s.joinReplicas(ctx, view)
+	s.updateUnsettledShards(view)
+	s.joinReplicas(ctx)
 	if err == nil && !s.isStopping.Load() {
 		s.reconcileGroups(ctx, view)
 		s.openOrphanedShards(ctx, view)
@@ -45,7 +47,7 @@ func (s *Service) runNodeRound(ctx context.Context) {
 	if err := s.Directory.saveMap(); err != nil {
 		slog.Error("cannot persist the placement map", "error", err)
 	}
-	s.recordReplicaMetrics(view)
+	s.recordReplicaMetrics()
 }
 
 func (s *Service) sendReport(ctx context.Context) error {
@@ -76,7 +78,7 @@ func (s *Service) buildReport() *report {
 		IsFaulty:    s.Network.GetFault() != nil || s.Host.IsLogFailing(),
 	}
 	built.Space = s.space.classify(freeBytes, built.IsFaulty, time.Now(), s.GracePeriod)
-	for id, group := range s.iterateGroups {
+	for id, group := range s.iterateUnsettledGroups {
 		if int(id) >= len(view.Shards) {
 			break // The cached map was lost.
 		}
@@ -89,22 +91,14 @@ func (s *Service) buildReport() *report {
 			built.CompletedMoves = append(built.CompletedMoves, shardVersion{id, shard.Version})
 		}
 	}
-	built.Reachable, built.Unreachable = s.classifyPeers(view)
+	built.Reachable, built.Unreachable = s.classifyPeers()
 	return built
 }
 
 // classifyPeers returns the members of the local groups that Raft hears, and those that it does not.
 // A verdict on a node outside every local group is no longer updated.
-func (s *Service) classifyPeers(view *mapView) (reachable, unreachable []model.NodeID) {
-	var peers []model.NodeID
-	for _, shard := range view.localShards {
-		if group := s.Host.GetGroup(shard); group != nil {
-			state := group.GetStatus()
-			peers = append(append(peers, state.Voters...), state.Learners...)
-		}
-	}
-	slices.Sort(peers)
-	for _, peer := range slices.Compact(peers) {
+func (s *Service) classifyPeers() (reachable, unreachable []model.NodeID) {
+	for _, peer := range s.Host.ListPeers() {
 		switch isLive, _ := s.Receiver.peerLiveness.Load(peer); isLive {
 		case true:
 			reachable = append(reachable, peer)
@@ -117,7 +111,7 @@ func (s *Service) classifyPeers(view *mapView) (reachable, unreachable []model.N
 
 // isEveryPeerUnreachable is false in a cluster of one node.
 func (s *Service) isEveryPeerUnreachable() bool {
-	reachable, _ := s.classifyPeers(s.getMap())
+	reachable, _ := s.classifyPeers()
 	return len(reachable) == 0 && len(s.Directory.ListPeers()) > 0
 }
 

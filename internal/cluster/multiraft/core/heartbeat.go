@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"gitfleet/internal/model"
 )
 
 // sendHeartbeats sends one heartbeat to each peer. It carries a claim for every awake group that this
@@ -117,6 +119,17 @@ func (r *Replica) handleSupport(sender *peer, term, minimumSnapshotIndex uint64)
 	case progress.State == tracker.StateProbe || progress.Match < r.log.getLast().index:
 		r.handleRaftMessage(newRaftMessage(raftpb.MsgHeartbeatResp, from, r.node.config.Self, term))
 	}
+}
+
+// ListSharedPeers returns the nodes whose liveness is reported, in ascending order.
+func (n *Node) ListSharedPeers() (ids []model.NodeID) {
+	for _, p := range n.peers {
+		if p.sharedSinceTick != 0 {
+			ids = append(ids, p.id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 func (n *Node) reportLiveness() {
