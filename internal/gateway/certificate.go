@@ -43,14 +43,29 @@ func newTLSConfig(ctx context.Context, certificatePath, keyPath string) (*tls.Co
 		slog.Warn("an RSA certificate at least halves the requests that this node can serve; use an ECDSA P-256 key", "certificate", certificatePath)
 	}
 	go files.runReloads(ctx)
-	return &tls.Config{
+	config := &tls.Config{
 		GetCertificate: files.getCertificate,
 		// HTTP/2 is not offered: a push relies on the order of the requests in a connection.
 		NextProtos: []string{"http/1.1", "http/1.0"},
 		// No git process can use the session ticket of another.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}, nil
+	}
+	honorP256Preference(config)
+	return config, nil
+}
+
+// honorP256Preference omits X25519 for a client that prefers P-256, which saves a fifth of a handshake. crypto/tls would
+// choose X25519 if it has key shares for both, as it has from GnuTLS. A post-quantum exchange still takes precedence.
+func honorP256Preference(config *tls.Config) {
+	withoutX25519 := config.Clone()
+	withoutX25519.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.SecP256r1MLKEM768, tls.SecP384r1MLKEM1024, tls.CurveP256}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if len(hello.SupportedCurves) > 0 && hello.SupportedCurves[0] == tls.CurveP256 {
+			return withoutX25519, nil
+		}
+		return config, nil
+	}
 }
 
 // getCertificate does not wait for the disk.

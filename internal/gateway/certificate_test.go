@@ -70,3 +70,20 @@ func TestNewTLSConfig_servesNewestUsableCertificate(t *testing.T) {
 		require.WithinDuration(t, renewed.Add(time.Hour), readServedExpiry(), 0, "the last file has become valid")
 	})
 }
+
+func TestHonorP256Preference_omitsOnlyX25519AndOnlyIfP256IsFirst(t *testing.T) {
+	config := &tls.Config{SessionTicketsDisabled: true}
+	honorP256Preference(config)
+	selectConfig := func(offered ...tls.CurveID) *tls.Config {
+		selected, err := config.GetConfigForClient(&tls.ClientHelloInfo{SupportedCurves: offered})
+		require.NoError(t, err)
+		return selected
+	}
+	require.Same(t, config, selectConfig())
+	require.Same(t, config, selectConfig(tls.X25519, tls.CurveP256))
+	require.Same(t, config, selectConfig(tls.X25519MLKEM768, tls.CurveP256))
+	selected := selectConfig(tls.CurveP256, tls.CurveP384, tls.X25519)
+	require.True(t, selected.SessionTicketsDisabled)
+	require.Subset(t, selected.CurvePreferences, []tls.CurveID{tls.CurveP256, tls.X25519MLKEM768})
+	require.NotContains(t, selected.CurvePreferences, tls.X25519)
+}

@@ -74,3 +74,11 @@ These are µs of an operation that costs 1,364, from a profile of four nodes at 
 
 So even free handlers would save under 6%. Session tickets were already off, the server's flight is one write, and goroutines
 keep their stacks.
+
+## P-256 for clients that prefer it
+
+Git on Debian and Ubuntu uses GnuTLS, which lists P-256 first and sends key shares for both P-256 and X25519. crypto/tls then chooses
+X25519, although its P-256 is faster. A node now omits X25519 for a client whose first group is P-256. With a recorded ClientHello of git 2.39, the
+server's flight took 168, 169 and 168 µs instead of 208, as medians of 5,000 alternating handshakes. That is about 3.5% of an operation.
+Real git needed no HelloRetryRequest, and git 2.56 with OpenSSL still got X25519MLKEM768. **The benchmark does not show this gain,**
+because its Go client cannot offer two classical key shares.
