@@ -634,6 +634,7 @@ components:
     MaxBytes: { type: integer, format: int64, minimum: 0, description: "The limit on size_bytes plus 64 bytes and the name of each ref that is not inherited. In a request, 0 selects the cluster's default." }
     Labels: { type: object, maxProperties: 16, additionalProperties: { type: string, maxLength: 256, description: "At most 256 bytes of UTF-8." } }
     ReadRepos: { type: array, maxItems: 32, items: { type: string }, description: "Further repositories that the token may read. A namespace write token may also fork them." }
+    PushRefs: { type: array, maxItems: 32, items: { type: string }, description: "The only refs that the token may change, such as refs/heads/agent-7/*. A final * matches any suffix, and an empty list allows none. By default, those that the caller may change." }
     TokenLabel: { type: string, maxLength: 100, description: "Names the token's holder in ref events and in the audit log. At most 100 bytes of UTF-8." }
     ErrorResponse:
       type: object
@@ -700,6 +701,7 @@ components:
         labels: { $ref: "#/components/schemas/Labels" }
         access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
         read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        push_refs: { $ref: "#/components/schemas/PushRefs" }
         token_label: { $ref: "#/components/schemas/TokenLabel" }
     ForkRequest:
       type: object
@@ -718,6 +720,7 @@ components:
         labels: { $ref: "#/components/schemas/Labels" }
         access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
         read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        push_refs: { $ref: "#/components/schemas/PushRefs" }
         token_label: { $ref: "#/components/schemas/TokenLabel" }
     UpdateRequest:
       type: object
@@ -841,6 +844,7 @@ components:
         namespace: { type: string }
         access: { type: string, enum: [read, push, write] }
         read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        push_refs: { $ref: "#/components/schemas/PushRefs" }
         label: { $ref: "#/components/schemas/TokenLabel" }
         ttl_seconds: { type: integer, format: int64, description: "By default 30 days, at most 365." }
     Token:
@@ -854,6 +858,7 @@ components:
         namespace: { type: string }
         access: { type: string, enum: [read, push, write] }
         read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        push_refs: { $ref: "#/components/schemas/PushRefs" }
         label: { $ref: "#/components/schemas/TokenLabel" }
         expires_at: { type: string, format: date-time }
     Ref:

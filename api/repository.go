@@ -68,10 +68,11 @@ type CreateRequest struct {
 	MaxBytes      int64  `json:"max_bytes,omitempty"`
 	// Landing is LandingMerge, the default, or LandingRebase.
 	Landing string `json:"landing,omitempty"`
-	// Access, ReadRepos and TokenLabel describe the returned token, like the fields of TokenRequest.
+	// Access, ReadRepos, PushRefs and TokenLabel describe the returned token, like the fields of TokenRequest.
 	// Access defaults to AccessWrite.
 	Access     string   `json:"access,omitempty"`
 	ReadRepos  []string `json:"read_repos,omitempty"`
+	PushRefs   []string `json:"push_refs,omitzero"`
 	TokenLabel string   `json:"token_label,omitempty"`
 }
 
@@ -90,9 +91,10 @@ type ForkRequest struct {
 	MaxBytes      int64  `json:"max_bytes,omitempty"`
 	// Landing defaults to that of the parent.
 	Landing string `json:"landing,omitempty"`
-	// Access, ReadRepos and TokenLabel are those of CreateRequest.
+	// Access, ReadRepos, PushRefs and TokenLabel are those of CreateRequest.
 	Access     string   `json:"access,omitempty"`
 	ReadRepos  []string `json:"read_repos,omitempty"`
+	PushRefs   []string `json:"push_refs,omitzero"`
 	TokenLabel string   `json:"token_label,omitempty"`
 }
 

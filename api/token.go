@@ -16,6 +16,9 @@ const AdminTokenID = "admin"
 const (
 	MaxTokenLabelBytes = 100
 	MaxReadRepoCount   = 32
+	MaxPushRefCount    = 32
+	// MaxPushRefsBytes limits the sum of the patterns.
+	MaxPushRefsBytes = 1024
 )
 
 // TokenRequest mints a token for exactly one of Repo and Namespace.
@@ -27,6 +30,9 @@ type TokenRequest struct {
 	// ReadRepos names further repositories that the token may read. A namespace write token may also
 	// fork them into its namespace.
 	ReadRepos []string `json:"read_repos,omitempty"`
+	// PushRefs has the only refs that the token may change. A final * matches any suffix. An empty list allows
+	// none, and nil those that the caller may change.
+	PushRefs []string `json:"push_refs,omitzero"`
 	// Label names the token's holder in ref events and in the audit log.
 	Label string `json:"label,omitempty"`
 }
@@ -40,5 +46,6 @@ type Token struct {
 	Access    string    `json:"access"`
 	ExpiresAt time.Time `json:"expires_at"`
 	ReadRepos []string  `json:"read_repos,omitempty"`
+	PushRefs  []string  `json:"push_refs,omitzero"`
 	Label     string    `json:"label,omitempty"`
 }

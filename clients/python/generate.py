@@ -114,7 +114,8 @@ class Models:
 def format_response_field(field: str, annotation: str, schema: Schema, is_required: bool) -> str:
     """The server omits a false or empty optional field. Any other absent field is None."""
     empty_value = {"boolean": "False", "array": "[]", "object": "{}"}.get(schema["type"])
-    if "properties" in schema or schema.get("nullable"):
+    # An absent push_refs allows every ref, and an empty one none.
+    if "properties" in schema or schema.get("nullable") or field == "push_refs":
         empty_value = None
     if schema.get("nullable") or not (is_required or empty_value):
         annotation += " | None"

@@ -47,7 +47,7 @@ func newRepoCreateCommand() *cobra.Command {
 	flags.StringVar(&input.Landing, "landing", "", landingHelp+" (default merge)")
 	flags.Var((*byteCount)(&input.MaxBytes), "max-bytes", maxBytesHelp)
 	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
-	addTokenFlags(flags, &input.Access, &input.ReadRepos, "token-label", &input.TokenLabel)
+	addTokenFlags(flags, &input.Access, &input.ReadRepos, &input.PushRefs, "token-label", &input.TokenLabel)
 	return command
 }
 
@@ -72,7 +72,7 @@ func newRepoForkCommand() *cobra.Command {
 	flags.StringVar(&input.Landing, "landing", "", landingHelp+" (default: as in the parent)")
 	flags.Var((*byteCount)(&input.MaxBytes), "max-bytes", maxBytesHelp)
 	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
-	addTokenFlags(flags, &input.Access, &input.ReadRepos, "token-label", &input.TokenLabel)
+	addTokenFlags(flags, &input.Access, &input.ReadRepos, &input.PushRefs, "token-label", &input.TokenLabel)
 	return command
 }
 

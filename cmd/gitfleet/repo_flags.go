@@ -14,13 +14,15 @@ import (
 	"github.com/spf13/pflag"
 
 	"gitfleet/api"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 )
 
 // addTokenFlags adds the flags that describe a new token. labelFlag is the name of the flag for its label.
-func addTokenFlags(flags *pflag.FlagSet, access *string, readRepos *[]string, labelFlag string, label *string) {
+func addTokenFlags(flags *pflag.FlagSet, access *string, readRepos, pushRefs *[]string, labelFlag string, label *string) {
 	flags.StringVar(access, "access", *access, "what the token may do: read, push (also push and commit) or write (also fork and delete)")
 	flags.Var((*repositoryNames)(readRepos), "read-repo", "a further repository that the token may read, such as a submodule; can be repeated")
+	flags.Var((*refPatterns)(pushRefs), "push-ref", "a ref that the token may change, such as refs/heads/agent-7/*, or none; can be repeated (default: every ref)")
 	flags.StringVar(label, labelFlag, "", "names the token's holder in ref events and in the audit log")
 }
 
@@ -41,6 +43,26 @@ func (n *repositoryNames) Set(text string) error {
 func (n *repositoryNames) String() string { return strings.Join(*n, ",") }
 
 func (n *repositoryNames) Type() string { return "NAMESPACE/NAME" }
+
+// refPatterns is a repeatable flag value. The argument "none" adds no pattern, but makes the list non-nil.
+type refPatterns []string
+
+func (p *refPatterns) Set(text string) error {
+	if *p = append(refPatterns{}, *p...); text == "none" {
+		return nil
+	}
+	*p = append(*p, text)
+	return protocol.ValidateRefPattern(text)
+}
+
+func (p *refPatterns) String() string {
+	if *p != nil && len(*p) == 0 {
+		return "none"
+	}
+	return strings.Join(*p, " ")
+}
+
+func (p *refPatterns) Type() string { return "PATTERN" }
 
 // byteCount is a flag value such as 0, 4096 or 500MB.
 type byteCount int64

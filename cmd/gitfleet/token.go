@@ -35,7 +35,7 @@ func newTokenCreateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&input.Repo, "repo", "", "the repository that the token opens")
 	flags.StringVar(&input.Namespace, "namespace", "", "the namespace that the token opens")
-	addTokenFlags(flags, &input.Access, &input.ReadRepos, "label", &input.Label)
+	addTokenFlags(flags, &input.Access, &input.ReadRepos, &input.PushRefs, "label", &input.Label)
 	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", "lifetime, such as 90m or 24h (default 720h)")
 	command.MarkFlagsOneRequired("repo", "namespace")
 	command.MarkFlagsMutuallyExclusive("repo", "namespace")

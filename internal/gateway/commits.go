@@ -47,7 +47,7 @@ func (c *call) newPushRequest(record *model.Repository) *shardapi.PushRequest {
 
 func (s *Server) pushCommit(c *call, record *model.Repository, input *api.CommitRequest) (api.Commit, error) {
 	update, err := newBranchUpdate(&record.State, input)
-	if err != nil {
+	if err := cmp.Or(err, c.CheckUpdates([]model.RefUpdate{update})); err != nil {
 		return api.Commit{}, err
 	}
 	request := c.newPushRequest(record)
@@ -93,7 +93,7 @@ func (s *Server) landCommit(c *call, input *api.CommitRequest) (api.Commit, erro
 
 func (s *Server) pushLandingCommit(c *call, record *model.Repository, input api.CommitRequest) (model.Landing, error) {
 	update, err := newBranchUpdate(&record.State, &input)
-	if err != nil {
+	if err := cmp.Or(err, c.CheckLanding(update.Name)); err != nil {
 		return model.Landing{}, err
 	}
 	request := c.newPushRequest(record)

@@ -39,7 +39,8 @@ func (s *Server) createRepository(c *call) error {
 	if input.ObjectFormat == "" {
 		request.Adoptions |= model.AdoptsFormat
 	}
-	return s.sendCreated(c, request, input.Labels, input.Landing, tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos})
+	options := tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos, pushRefs: input.PushRefs}
+	return s.sendCreated(c, request, input.Labels, input.Landing, options)
 }
 
 func (s *Server) forkRepository(c *call) error {
@@ -67,7 +68,8 @@ func (s *Server) forkRepository(c *call) error {
 	if c.Claims.Scope == auth.RepositoryScope {
 		request.Limits = &shardapi.ForkLimits{TokenExpiresAt: c.Claims.ExpiresAt + maxClockSkew.Milliseconds()}
 	}
-	return s.sendCreated(c, request, input.Labels, input.Landing, tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos})
+	options := tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos, pushRefs: input.PushRefs}
+	return s.sendCreated(c, request, input.Labels, input.Landing, options)
 }
 
 func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels map[string]string, landing string, options tokenOptions) error {
@@ -77,7 +79,7 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	}
 	request.Labels, labelsErr = convertLabels(labels)
 	options.access = cmp.Or(options.access, api.AccessWrite)
-	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), checkMaxBytes(request.MaxBytes), labelsErr, landingErr, s.checkTokenOptions(c, options)); err != nil {
+	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), checkMaxBytes(request.MaxBytes), labelsErr, landingErr, s.checkTokenOptions(c, &options)); err != nil {
 		return err
 	}
 	issuedAt, err := s.authority.ReadIssueTime(c.ctx)

@@ -46,7 +46,7 @@ func (s *Server) pushMerge(c *call, record *model.Repository, input *api.MergeRe
 	branch, branchErr := parseBranch("branch", cmp.Or(input.Branch, protocol.BranchPrefix+record.State.DefaultBranch))
 	request := c.newPushRequest(record)
 	request.Landing, err = parseMergeOptions(&record.State, input)
-	if err := cmp.Or(branchErr, err); err != nil {
+	if err := cmp.Or(branchErr, err, c.CheckLanding(protocol.BranchPrefix+branch)); err != nil {
 		return landing, err
 	}
 	source, err := s.resolveMergeSource(c, record, input)

@@ -31,8 +31,11 @@ func (s *Server) updateRepository(c *call) error {
 		return err
 	}
 	var err error
+	if input.TTLSeconds != nil || input.DefaultBranch != nil {
+		err = c.Claims.CheckPermission(auth.ManageAllRefs)
+	}
 	if input.TTLSeconds != nil {
-		err = validateTTL(*input.TTLSeconds, MaxTTLSeconds)
+		err = cmp.Or(err, validateTTL(*input.TTLSeconds, MaxTTLSeconds))
 	}
 	if input.MaxBytes != nil {
 		err = cmp.Or(err, checkMaxBytes(*input.MaxBytes))
@@ -84,7 +87,7 @@ func (s *Server) deleteRepository(c *call) error {
 	if !purges {
 		return c.sendEmpty(http.StatusNoContent, s.backend.Delete(c.trackReplay(), c.addAuditRecord(c.Target), c.getIdempotency()))
 	}
-	if err := c.Claims.CheckPermission(auth.Manage); err != nil {
+	if err := c.Claims.CheckPermission(auth.ManageAllRefs); err != nil {
 		return err
 	}
 	return c.sendEmpty(http.StatusNoContent, s.backend.Purge(c.trackReplay(), c.addAuditRecord(c.Target), c.getIdempotency()))

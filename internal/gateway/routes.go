@@ -42,7 +42,7 @@ func (s *Server) listRoutes() []route {
 		{"GET", "/v1/namespaces/{namespace}/events", auth.List, s.streamNamespaceEvents, gitservice.FeedWork, "cursor"},
 		{"GET", "/v1/namespaces/{namespace}/audit", auth.Manage, s.listAuditRecords, gitservice.ListingWork, "cursor limit"},
 		{"POST", objectSearchPath, auth.List, s.searchObjects, gitservice.ScanWork, "cursor limit"},
-		{"DELETE", "/v1/namespaces/{namespace}", auth.Manage, s.deleteNamespace, gitservice.ScanWork, "force purge"},
+		{"DELETE", "/v1/namespaces/{namespace}", auth.ManageAllRefs, s.deleteNamespace, gitservice.ScanWork, "force purge"},
 
 		{"GET", repositoryPath + "/refs", auth.Read, s.relayJSON("/refs"), gitservice.ContentWork, "prefix cursor limit"},
 		{"PUT", repositoryPath + "/refs/{ref...}", auth.Push, s.putRef, gitservice.ContentWork, ""},

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"encoding/hex"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -23,10 +25,11 @@ var accessLevels = map[string]auth.Access{api.AccessRead: auth.ReadAccess, api.A
 type tokenOptions struct {
 	access, label string
 	readRepos     []string
+	pushRefs      protocol.RefPatterns
 }
 
-// checkTokenOptions validates options, and fails unless the caller may itself read each of readRepos.
-func (s *Server) checkTokenOptions(c *call, options tokenOptions) error {
+// checkTokenOptions validates options, and fails unless the caller itself has what they grant. It passes the caller's push_refs on.
+func (s *Server) checkTokenOptions(c *call, options *tokenOptions) (err error) {
 	if accessLevels[options.access] == 0 {
 		return status.Errorf(status.Invalid, "access is %.40q: expected %q, %q or %q", options.access, api.AccessRead, api.AccessPush, api.AccessWrite)
 	}
@@ -40,6 +43,26 @@ func (s *Server) checkTokenOptions(c *call, options tokenOptions) error {
 		if err := cmp.Or(markInvalid(api.ValidateName(name)), c.Claims.Authorize(auth.Read, name)); err != nil {
 			return status.Errorf(status.GetCode(err), "read_repos: %v", err)
 		}
+	}
+	if err := s.validatePushRefs(options.pushRefs); err != nil {
+		return err
+	}
+	options.pushRefs, err = c.Claims.DerivePushRefs(options.pushRefs)
+	return err
+}
+
+func (s *Server) validatePushRefs(patterns protocol.RefPatterns) error {
+	if size := len(strings.Join(patterns, "")); len(patterns) > api.MaxPushRefCount || size > api.MaxPushRefsBytes {
+		return status.Errorf(status.Invalid, "push_refs has %d patterns of %d bytes in all: expected at most %d of %d bytes",
+			len(patterns), size, api.MaxPushRefCount, api.MaxPushRefsBytes)
+	}
+	for _, pattern := range patterns {
+		if err := protocol.ValidateRefPattern(pattern); err != nil {
+			return status.Errorf(status.Invalid, "push_refs: %v", err)
+		}
+	}
+	if patterns != nil && s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
+		return status.Errorf(status.Unavailable, "push_refs requires cluster version 5; finish upgrading every node")
 	}
 	return nil
 }
@@ -66,7 +89,7 @@ func (s *Server) resolveReadRepos(c *call, options tokenOptions) ([]model.RepoID
 
 // applyToClaims takes the result of resolveReadRepos.
 func (o tokenOptions) applyToClaims(claims *auth.Claims, readRepoIDs []model.RepoID) {
-	claims.Access, claims.Label = accessLevels[o.access], o.label
+	claims.Access, claims.Label, claims.PushRefs = accessLevels[o.access], o.label, o.pushRefs
 	for index, id := range readRepoIDs {
 		claims.Grants = append(claims.Grants, auth.NewGrant(o.readRepos[index], id))
 	}
@@ -81,8 +104,8 @@ func (s *Server) mintToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	options := tokenOptions{access: input.Access, label: input.Label, readRepos: input.ReadRepos}
-	if err := s.checkTokenOptions(c, options); err != nil {
+	options := tokenOptions{access: input.Access, label: input.Label, readRepos: input.ReadRepos, pushRefs: input.PushRefs}
+	if err := s.checkTokenOptions(c, &options); err != nil {
 		return err
 	}
 	claims, err = s.commitClaims(c, claims, options)
@@ -101,6 +124,7 @@ func (s *Server) mintToken(c *call) error {
 		Access:    input.Access,
 		ExpiresAt: time.UnixMilli(claims.ExpiresAt).UTC(),
 		ReadRepos: input.ReadRepos,
+		PushRefs:  claims.PushRefs,
 		Label:     input.Label,
 	})
 }

@@ -17,11 +17,15 @@ import (
 // The kinds of token that may call an endpoint.
 var (
 	administrators = []string{"admin"}
-	managers       = []string{"admin", "namespace write"}
-	listers        = []string{"admin", "namespace write", "namespace push", "namespace read"}
-	writers        = []string{"admin", "namespace write", "repository write"}
-	pushers        = slices.Concat(writers, []string{"namespace push", "repository push"})
-	readers        = slices.Concat(pushers, []string{"namespace read", "repository read", "namespace with grant", "repository with grant"})
+	// A restricted token has write access, and the push_refs refs/heads/own/*.
+	purgers         = []string{"admin", "namespace write"}
+	managers        = slices.Concat(purgers, []string{"restricted namespace"})
+	listers         = slices.Concat(managers, []string{"namespace push", "namespace read"})
+	deleters        = slices.Concat(purgers, []string{"repository write"})
+	writers         = slices.Concat(deleters, []string{"restricted namespace", "restricted repository"})
+	pushers         = slices.Concat(writers, []string{"namespace push", "repository push"})
+	everyRefPushers = slices.Concat(deleters, []string{"namespace push", "repository push"})
+	readers         = slices.Concat(pushers, []string{"namespace read", "repository read", "namespace with grant", "repository with grant"})
 )
 
 type endpoint struct {
@@ -36,6 +40,8 @@ type endpoint struct {
 func listEndpoints(namespace, spareTokenID string) []endpoint {
 	name := namespace + "/app"
 	path := "/v1/repos/" + name
+	landing := newCommitRequest("topic", "", "b", "b")
+	landing.Land = true
 	return []endpoint{
 		{"GET", "/" + name + ".git/info/refs?service=git-upload-pack", nil, readers, 200},
 		{"GET", "/" + name + ".git/info/refs?service=git-receive-pack", nil, pushers, 200},
@@ -48,13 +54,17 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"GET", "/v1/namespaces/" + namespace + "/audit", nil, managers, 200},
 		{"POST", "/v1/namespaces/" + namespace + "/object-search", api.ObjectSearchRequest{IDs: []string{fmt.Sprintf("%040d", 1)}}, listers, 200},
 		{"GET", path, nil, readers, 200},
-		{"PATCH", path, api.UpdateRequest{TTLSeconds: new(int64(3600))}, managers, 200},
+		{"PATCH", path, api.UpdateRequest{TTLSeconds: new(int64(3600))}, purgers, 200},
+		{"PATCH", path, api.UpdateRequest{DefaultBranch: new("main")}, purgers, 200},
+		{"PATCH", path, api.UpdateRequest{Labels: api.Labels{"a": "b"}}, managers, 200},
 		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "/fork"}, writers, 201},
 		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "-other/fork"}, []string{"admin", "namespace with grant"}, 201},
 		{"GET", path + "/placement", nil, readers, 200},
 		{"GET", path + "/refs", nil, readers, 200},
 		{"GET", path + "/commits", nil, readers, 200},
-		{"POST", path + "/commits", newOrphanRequest("topic", "a", "a"), pushers, 201},
+		{"POST", path + "/commits", newOrphanRequest("topic", "a", "a"), everyRefPushers, 201},
+		{"POST", path + "/commits", newOrphanRequest("own/topic", "a", "a"), pushers, 201},
+		{"POST", path + "/commits", landing, everyRefPushers, 201},
 		{"GET", path + "/commits/main", nil, readers, 200},
 		{"GET", path + "/tree", nil, readers, 200},
 		{"GET", path + "/raw?path=README", nil, readers, 200},
@@ -62,9 +72,12 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"GET", path + "/diff?base=main", nil, readers, 200},
 		{"GET", path + "/search?q=hello", nil, readers, 200},
 		{"GET", path + "/forks", nil, listers, 200},
-		{"POST", path + "/merges", api.MergeRequest{SourceRef: "main", Strategy: api.StrategyMerge}, pushers, 201},
-		{"PUT", path + "/refs/tags%2Fnew", api.RefRequest{Target: "main"}, pushers, 201},
-		{"DELETE", path + fmt.Sprintf("/refs/tags%%2Fnew?expected_id=%040d", 1), nil, pushers, 409},
+		{"POST", path + "/merges", api.MergeRequest{SourceRef: "main", Strategy: api.StrategyMerge}, everyRefPushers, 201},
+		{"POST", path + "/merges", api.MergeRequest{SourceRef: "main", Branch: "own/merged", Strategy: api.StrategyFastForward}, pushers, 201},
+		{"PUT", path + "/refs/tags%2Fnew", api.RefRequest{Target: "main"}, everyRefPushers, 201},
+		{"PUT", path + "/refs/heads%2Fown%2Fnew", api.RefRequest{Target: "main"}, pushers, 201},
+		{"DELETE", path + fmt.Sprintf("/refs/heads%%2Fown%%2Fnew?expected_id=%040d", 1), nil, pushers, 409},
+		{"DELETE", path + fmt.Sprintf("/refs/tags%%2Fnew?expected_id=%040d", 1), nil, everyRefPushers, 409},
 		{"GET", path + "/archive", nil, readers, 200},
 		{"GET", path + "/events", nil, readers, 200},
 		{"POST", "/v1/tokens", api.TokenRequest{Repo: name, Access: api.AccessWrite}, managers, 201},
@@ -81,9 +94,9 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"GET", "/debug/pprof/heap", nil, administrators, 200},
 		{"POST", path + "/gc", nil, managers, 200},
 		{"POST", path + "/restore", nil, managers, 409},
-		{"DELETE", path, nil, writers, 204},
-		{"DELETE", path + "?purge=true", nil, managers, 404},
-		{"DELETE", "/v1/namespaces/" + namespace, nil, managers, 200},
+		{"DELETE", path, nil, deleters, 204},
+		{"DELETE", path + "?purge=true", nil, purgers, 404},
+		{"DELETE", "/v1/namespaces/" + namespace, nil, purgers, 200},
 	}
 }
 
@@ -115,6 +128,9 @@ func (f *fixture) obtainToken(kind, namespace string) string {
 	}
 	if strings.HasSuffix(kind, "push") {
 		input.Access = api.AccessPush
+	}
+	if strings.HasPrefix(kind, "restricted") {
+		input.PushRefs = []string{"refs/heads/own/*"}
 	}
 	if kind == "expired" {
 		input.TTLSeconds = 1

@@ -39,6 +39,8 @@ func TestBackup_ofVersion5IsRestoredBeforeTheRise(t *testing.T) {
 		}
 		require.ErrorContains(t, d.runBackupCommand("restore", store, "linear"), "cluster version 5", namespace)
 		require.Equal(t, http.StatusNotFound, d.node.Send(http.MethodGet, "/v1/repos/linear/app", nil).StatusCode)
+		restricted := api.TokenRequest{Namespace: namespace, Access: api.AccessPush, PushRefs: []string{}}
+		require.ErrorContains(t, d.node.TryCall(http.MethodPost, "/v1/tokens", restricted, nil), "push_refs requires cluster version 5")
 		killAfterCheckpoint(d)
 		requireEqualCatalogRecords(t, d.cluster, namespace)
 	}

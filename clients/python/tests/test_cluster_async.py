@@ -91,6 +91,10 @@ async def test_administration(fleet: AsyncClient, cluster: Cluster, namespace: s
     assert (await fleet.update_repository(repo, ttl_seconds=0)).expires_at is None
     assert (await fleet.get_namespace_usage(namespace)).live.repo_count == 1
     token = await fleet.create_token(namespace=namespace, access="read")
+    restricted = await fleet.create_token(repo=repo, access="push", push_refs=[])
+    assert (token.push_refs, restricted.push_refs) == (None, [])
+    with pytest.raises(gitfleet.ForbiddenError):
+        await fleet.with_token(restricted.token).set_ref(repo, "tags/denied", target="main")
     await fleet.revoke_token(token.id)
     with pytest.raises(gitfleet.UnauthenticatedError):
         await fleet.with_token(token.token).get_repository(repo)

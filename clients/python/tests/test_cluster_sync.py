@@ -90,6 +90,10 @@ def test_administration(fleet: Client, cluster: Cluster, namespace: str, repo: s
     assert (fleet.update_repository(repo, ttl_seconds=0)).expires_at is None
     assert (fleet.get_namespace_usage(namespace)).live.repo_count == 1
     token = fleet.create_token(namespace=namespace, access="read")
+    restricted = fleet.create_token(repo=repo, access="push", push_refs=[])
+    assert (token.push_refs, restricted.push_refs) == (None, [])
+    with pytest.raises(gitfleet.ForbiddenError):
+        fleet.with_token(restricted.token).set_ref(repo, "tags/denied", target="main")
     fleet.revoke_token(token.id)
     with pytest.raises(gitfleet.UnauthenticatedError):
         fleet.with_token(token.token).get_repository(repo)

@@ -2,6 +2,8 @@ package auth
 
 import (
 	"encoding/binary"
+	"slices"
+	"strings"
 
 	"gitfleet/api"
 	"gitfleet/internal/model"
@@ -9,8 +11,8 @@ import (
 
 // A payload starts with scope, access, token id, repository id and expiry, and ends with the subject.
 // A namespace token has its cluster hash at the start of the repository id.
-// In an extended payload, these are between them: the family, the size of the label, the number
-// of grants, the label and the grants.
+// From format 2, these are between them: the family, the size of the label, the number of grants, the label and the grants.
+// Format 3 continues with the 16-bit size of the push_refs, each of which ends with a space.
 const (
 	idOffset        = 2
 	repoOffset      = idOffset + len(model.TokenID{})
@@ -20,12 +22,28 @@ const (
 	grantSize       = 8 + len(model.RepoID{})
 	maxSubjectSize  = 201
 	maxExtendedSize = familySize + 2 + api.MaxTokenLabelBytes + api.MaxReadRepoCount*grantSize
-	maxPayloadSize  = fixedSize + maxExtendedSize + maxSubjectSize
+	maxPushRefsSize = 2 + api.MaxPushRefsBytes + api.MaxPushRefCount
+	maxPayloadSize  = fixedSize + maxExtendedSize + maxPushRefsSize + maxSubjectSize
 )
 
-// IsExtended reports whether the claims need token format 2, which nodes read from cluster version 3.
-func (c *Claims) IsExtended() bool {
-	return c.Access == PushAccess || !c.Family.IsZero() || c.Label != "" || len(c.Grants) > 0
+// tokenFormat is an index of tokenPrefixes. A node refuses a format that it does not know, so it never ignores a restriction.
+type tokenFormat int
+
+const (
+	basicFormat tokenFormat = iota
+	// Nodes read extendedFormat from cluster version 3, and restrictedFormat from version 5.
+	extendedFormat
+	restrictedFormat
+)
+
+func (c *Claims) getFormat() tokenFormat {
+	switch {
+	case c.PushRefs != nil:
+		return restrictedFormat
+	case c.Access == PushAccess || !c.Family.IsZero() || c.Label != "" || len(c.Grants) > 0:
+		return extendedFormat
+	}
+	return basicFormat
 }
 
 func (c *Claims) appendPayload(payload []byte) []byte {
@@ -37,7 +55,7 @@ func (c *Claims) appendPayload(payload []byte) []byte {
 	}
 	payload = append(payload, repo[:]...)
 	payload = binary.BigEndian.AppendUint64(payload, uint64(c.ExpiresAt))
-	if c.IsExtended() {
+	if c.getFormat() >= extendedFormat {
 		payload = append(payload, c.Family[:]...)
 		payload = append(payload, byte(len(c.Label)), byte(len(c.Grants)))
 		payload = append(payload, c.Label...)
@@ -46,11 +64,15 @@ func (c *Claims) appendPayload(payload []byte) []byte {
 			payload = append(payload, grant.Repo[:]...)
 		}
 	}
+	if c.PushRefs != nil {
+		encoded := strings.Join(append(slices.Clip(c.PushRefs), ""), " ")
+		payload = append(binary.BigEndian.AppendUint16(payload, uint16(len(encoded))), encoded...)
+	}
 	return append(payload, c.Subject...)
 }
 
 // parsePayload reverses appendPayload. The signature of payload has been verified, so it is well-formed.
-func parsePayload(payload []byte, isExtended bool) Claims {
+func parsePayload(payload []byte, format tokenFormat) Claims {
 	claims := Claims{
 		Scope:     Scope(payload[0]),
 		Access:    Access(payload[1]),
@@ -62,7 +84,7 @@ func parsePayload(payload []byte, isExtended bool) Claims {
 		claims.ClusterHash, claims.Repo = binary.BigEndian.Uint64(payload[repoOffset:]), model.RepoID{}
 	}
 	rest := payload[fixedSize:]
-	if isExtended {
+	if format >= extendedFormat {
 		claims.Family = model.TokenID(rest)
 		labelSize, grantCount := rest[familySize], rest[familySize+1]
 		rest = rest[familySize+2:]
@@ -72,6 +94,11 @@ func parsePayload(payload []byte, isExtended bool) Claims {
 			claims.Grants = append(claims.Grants, Grant{NameHash: binary.BigEndian.Uint64(rest), Repo: model.RepoID(rest[8:])})
 			rest = rest[grantSize:]
 		}
+	}
+	if format == restrictedFormat {
+		end := 2 + binary.BigEndian.Uint16(rest)
+		patterns := strings.Split(string(rest[2:end]), " ")
+		claims.PushRefs, rest = patterns[:len(patterns)-1], rest[end:]
 	}
 	claims.Subject = string(rest)
 	return claims

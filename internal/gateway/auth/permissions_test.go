@@ -64,8 +64,8 @@ func TestClaims_DeriveInitialClaims_inheritsTheExpiryAndFamilyOfItsIssuer(t *tes
 	}
 }
 
-func TestClaims_IsExtended_isTrueForEachClaimThatTheFirstFormatLacks(t *testing.T) {
+func TestClaims_getFormat_isExtendedForEachClaimThatTheFirstFormatLacks(t *testing.T) {
 	for _, claims := range []Claims{{Access: PushAccess}, {Family: model.TokenID{1}}, {Label: "label"}, {Grants: []Grant{{}}}} {
-		require.True(t, claims.IsExtended(), "%+v", claims)
+		require.Equal(t, extendedFormat, claims.getFormat(), "%+v", claims)
 	}
 }

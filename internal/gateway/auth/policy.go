@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
@@ -59,6 +60,8 @@ type Claims struct {
 	Family model.TokenID `json:",omitzero"`
 	Label  string        `json:",omitempty"`
 	Grants []Grant       `json:",omitempty"`
+	// PushRefs has the only refs that the token may change. Nil means all, and an empty list none.
+	PushRefs protocol.RefPatterns `json:",omitzero"`
 	// KeyID selects the signing key, so that a request that is repeated after a rotation gets the same token. It is not part of the token.
 	KeyID uint32 `json:",omitempty"`
 }
@@ -82,30 +85,37 @@ type Permission struct {
 	description string
 	// grantScope is the narrowest scope for which a Grant suffices, or 0 if it never does.
 	grantScope Scope
+	// affectsAllRefs excludes a token with PushRefs.
+	affectsAllRefs bool
 }
 
 // The permissions.
 var (
 	// Read covers fetching, content reads and the ref feed.
-	Read = Permission{RepositoryScope, ReadAccess, "a token", RepositoryScope}
+	Read = Permission{RepositoryScope, ReadAccess, "a token", RepositoryScope, false}
 	// Push covers pushing, committing and every other change of refs.
-	Push = Permission{RepositoryScope, PushAccess, "a push or write token", 0}
+	Push = Permission{RepositoryScope, PushAccess, "a push or write token", 0, false}
 	// Fork covers the source of a fork.
-	Fork = Permission{RepositoryScope, WriteAccess, "a write token", NamespaceScope}
+	Fork = Permission{RepositoryScope, WriteAccess, "a write token", NamespaceScope, false}
 	// Write covers deleting.
-	Write = Permission{RepositoryScope, WriteAccess, "a write token", 0}
+	Write = Permission{RepositoryScope, WriteAccess, "a write token", 0, true}
 	// List covers the listing, usage and feed of a namespace.
-	List = Permission{NamespaceScope, ReadAccess, "a namespace token or the admin token", 0}
-	// Manage covers creating, restoring, purging, changing settings, minting repository tokens and namespace deletion.
-	Manage = Permission{NamespaceScope, WriteAccess, "a namespace write token or the admin token", 0}
+	List = Permission{NamespaceScope, ReadAccess, "a namespace token or the admin token", 0, false}
+	// Manage covers creating, restoring, changing settings and minting repository tokens.
+	Manage = Permission{NamespaceScope, WriteAccess, "a namespace write token or the admin token", 0, false}
+	// ManageAllRefs covers purging, deleting a namespace, and changing the expiry or HEAD of a repository.
+	ManageAllRefs = Permission{NamespaceScope, WriteAccess, "a namespace write token or the admin token", 0, true}
 	// Administer covers cluster operations and namespace tokens.
-	Administer = Permission{AdminScope, WriteAccess, "the admin token", 0}
+	Administer = Permission{AdminScope, WriteAccess, "the admin token", 0, false}
 )
 
 // CheckPermission fails with status.Forbidden unless the scope and access level suffice.
 func (c *Claims) CheckPermission(permission Permission) error {
 	if c.Scope < permission.scope || !c.Access.includes(permission.access) {
 		return status.Errorf(status.Forbidden, "this operation requires %s", permission.description)
+	}
+	if permission.affectsAllRefs && c.PushRefs != nil {
+		return status.Errorf(status.Forbidden, "this operation requires a token without push_refs")
 	}
 	return nil
 }

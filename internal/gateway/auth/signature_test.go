@@ -10,7 +10,7 @@ import (
 func TestAuthority_Verify_rejectsEveryFlippedBit(t *testing.T) {
 	authority := NewAuthority(testSecret)
 	token := authority.Sign(Claims{Scope: RepositoryScope, Access: ReadAccess, Subject: "team/app", ExpiresAt: testTime.UnixMilli() + 1})
-	prefix := token[:len(tokenPrefix)]
+	prefix := token[:len(tokenPrefixes[0])]
 	signed, err := encoding.DecodeString(token[len(prefix):])
 	require.NoError(t, err)
 	for bit := range 8 * len(signed) {

@@ -12,6 +12,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"hash"
 	"regexp"
 	"slices"
@@ -29,14 +30,19 @@ import (
 )
 
 const (
-	// The digit in each prefix is the version of the token format.
-	tokenPrefix         = "gf1_"
-	extendedTokenPrefix = "gf2_"
-	adminTokenPrefix    = "gfadmin1_"
+	adminTokenPrefix = "gfadmin1_"
 
 	signatureSize  = 16
 	maxDecodedSize = maxPayloadSize + signatureSize
 )
+
+// tokenPrefixes has the start of a token of each tokenFormat.
+var tokenPrefixes = [...]string{"gf1_", "gf2_", "gf3_"}
+
+// findFormat returns -1 for the admin token, and for text that is no token.
+func findFormat(token string) tokenFormat {
+	return tokenFormat(slices.IndexFunc(tokenPrefixes[:], func(prefix string) bool { return strings.HasPrefix(token, prefix) }))
+}
 
 // The strict URL alphabet gives each token one spelling, which needs no escaping in a URL.
 var encoding = base64.RawURLEncoding.Strict()
@@ -89,8 +95,8 @@ type adminToken struct {
 type signingKey struct {
 	id        uint32
 	expiresAt int64
-	// The two formats have different keys, so that a payload cannot be presented in the other one.
-	signers, extendedSigners *sync.Pool
+	// Each format has its own key, so that a payload cannot be presented in another one.
+	signers [len(tokenPrefixes)]*sync.Pool
 }
 
 // signer is a keyed HMAC with buffers, pooled so that verification allocates only the subject.
@@ -120,12 +126,11 @@ func (a *Authority) SetKeys(usable keyring.UsableKeys) {
 	}
 	keys := new(keySet)
 	for _, key := range usable.Secrets {
-		keys.signingKeys = append(keys.signingKeys, signingKey{
-			id:              binary.BigEndian.Uint32(deriveKey(key.Secret, "gitfleet signing key id 1")),
-			expiresAt:       key.ExpiresAt,
-			signers:         newSignerPool(deriveKey(key.Secret, "gitfleet token signature 1")),
-			extendedSigners: newSignerPool(deriveKey(key.Secret, "gitfleet token signature 2")),
-		})
+		signing := signingKey{id: binary.BigEndian.Uint32(deriveKey(key.Secret, "gitfleet signing key id 1")), expiresAt: key.ExpiresAt}
+		for format := range signing.signers {
+			signing.signers[format] = newSignerPool(deriveKey(key.Secret, fmt.Sprint("gitfleet token signature ", format+1)))
+		}
+		keys.signingKeys = append(keys.signingKeys, signing)
 	}
 	for _, key := range usable.AdminTokens {
 		keys.adminTokens = append(keys.adminTokens, adminToken{[]byte(DeriveAdminToken(key.Secret)), key.ExpiresAt})
@@ -139,13 +144,6 @@ func (a *Authority) SetKeys(usable keyring.UsableKeys) {
 
 func newSignerPool(key []byte) *sync.Pool {
 	return &sync.Pool{New: func() any { return &signer{mac: hmac.New(sha256.New, key)} }}
-}
-
-func (k *signingKey) selectFormat(isExtended bool) (prefix string, signers *sync.Pool) {
-	if isExtended {
-		return extendedTokenPrefix, k.extendedSigners
-	}
-	return tokenPrefix, k.signers
 }
 
 // GetActiveKeyID returns the Claims.KeyID of a new token.
@@ -171,7 +169,8 @@ func (a *Authority) BindToCluster(claims *Claims) error {
 func (a *Authority) Sign(claims Claims) string {
 	keys := a.keys.Load().signingKeys
 	index := slices.IndexFunc(keys, func(key signingKey) bool { return key.id == claims.KeyID })
-	prefix, signers := keys[max(index, 0)].selectFormat(claims.IsExtended())
+	format := claims.getFormat()
+	prefix, signers := tokenPrefixes[format], keys[max(index, 0)].signers[format]
 	s := signers.Get().(*signer)
 	defer signers.Put(s)
 	payload := claims.appendPayload(s.decoded[:0])
@@ -204,8 +203,8 @@ func (a *Authority) ConfirmToken(ctx context.Context, token string) error {
 // Verify returns the claims of token. It fails with status.Unauthenticated if the
 // signature is wrong or the token has expired at now.
 func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
-	keys, isExtended := a.keys.Load(), strings.HasPrefix(token, extendedTokenPrefix)
-	if !isExtended && !strings.HasPrefix(token, tokenPrefix) {
+	keys, format := a.keys.Load(), findFormat(token)
+	if format < 0 {
 		for _, admin := range keys.adminTokens {
 			if hmac.Equal([]byte(token), admin.text) && now.UnixMilli() < admin.expiresAt {
 				return Claims{Scope: AdminScope, Access: WriteAccess}, nil
@@ -213,7 +212,7 @@ func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
 		}
 		return Claims{}, ErrInvalidToken
 	}
-	claims, ok := keys.decodeClaims(token, isExtended, now)
+	claims, ok := keys.decodeClaims(token, format, now)
 	if !ok {
 		return Claims{}, ErrInvalidToken
 	}
@@ -241,19 +240,18 @@ func (a *Authority) checkIssuer(claims *Claims) error {
 	return status.Errorf(status.Unauthenticated, "token %s was issued by another cluster with the same secret; create a new one", claims.ID)
 }
 
-func (s *keySet) decodeClaims(token string, isExtended bool, now time.Time) (Claims, bool) {
+func (s *keySet) decodeClaims(token string, format tokenFormat, now time.Time) (Claims, bool) {
 	for index := range s.signingKeys {
 		key := &s.signingKeys[index]
-		if claims, ok := key.decodeClaims(token, isExtended); ok {
+		if claims, ok := key.decodeClaims(token, format); ok {
 			return claims, now.UnixMilli() < key.expiresAt
 		}
 	}
 	return Claims{}, false
 }
 
-func (k *signingKey) decodeClaims(token string, isExtended bool) (Claims, bool) {
-	prefix, signers := k.selectFormat(isExtended)
-	encoded := token[len(prefix):]
+func (k *signingKey) decodeClaims(token string, format tokenFormat) (Claims, bool) {
+	encoded, signers := token[len(tokenPrefixes[format]):], k.signers[format]
 	if encoding.DecodedLen(len(encoded)) > maxDecodedSize {
 		return Claims{}, false
 	}
@@ -267,7 +265,7 @@ func (k *signingKey) decodeClaims(token string, isExtended bool) (Claims, bool) 
 	if !hmac.Equal(signature, s.computeSignature(payload)) {
 		return Claims{}, false
 	}
-	return parsePayload(payload, isExtended), true
+	return parsePayload(payload, format), true
 }
 
 // ParseAuthorization returns the token in the value of an Authorization header: the Bearer
@@ -294,10 +292,10 @@ func ParseAuthorization(header string) (token string, isBasic bool) {
 }
 
 func hasTokenPrefix(text string) bool {
-	return strings.HasPrefix(text, tokenPrefix) || strings.HasPrefix(text, extendedTokenPrefix) || strings.HasPrefix(text, adminTokenPrefix)
+	return findFormat(text) >= 0 || strings.HasPrefix(text, adminTokenPrefix)
 }
 
-var tokenPattern = regexp.MustCompile("(" + tokenPrefix + "|" + extendedTokenPrefix + "|" + adminTokenPrefix + ")[A-Za-z0-9_-]{20,}")
+var tokenPattern = regexp.MustCompile("(" + strings.Join(tokenPrefixes[:], "|") + "|" + adminTokenPrefix + ")[A-Za-z0-9_-]{20,}")
 
 // RedactTokens removes the tokens from text, such as one that a client put in a path by mistake.
 func RedactTokens(text string) string { return tokenPattern.ReplaceAllString(text, "${1}REDACTED") }

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/api"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/propertytest"
 	"gitfleet/internal/support/status"
@@ -40,6 +41,12 @@ func drawClaims(t *rapid.T) Claims {
 			claims.Grants = append(claims.Grants, NewGrant(strconv.Itoa(index), model.RepoID{byte(index)}))
 		}
 	}
+	if rapid.Bool().Draw(t, "has push_refs") {
+		claims.PushRefs = protocol.RefPatterns{}
+		for range rapid.IntRange(0, api.MaxPushRefCount).Draw(t, "pattern count") {
+			claims.PushRefs = append(claims.PushRefs, strings.Repeat("\u00a0", api.MaxPushRefsBytes/api.MaxPushRefCount/2))
+		}
+	}
 	return claims
 }
 
@@ -48,7 +55,7 @@ func TestAuthority_Verify_returnsSignedClaimsUntilExpiry(t *testing.T) {
 		expected := drawClaims(t)
 		token := NewAuthority(testSecret).Sign(expected)
 		require.Equal(t, token, url.QueryEscape(token))
-		require.Equal(t, "/a/"+token[:len(tokenPrefix)]+"REDACTED/b", RedactTokens("/a/"+token+"/b"))
+		require.Equal(t, "/a/"+token[:len(tokenPrefixes[0])]+"REDACTED/b", RedactTokens("/a/"+token+"/b"))
 
 		claims, err := NewAuthority(testSecret).Verify(token, time.UnixMilli(expected.ExpiresAt-1))
 		require.NoError(t, err)
@@ -96,10 +103,14 @@ func TestAuthority_Verify_rejectsEditedToken(t *testing.T) {
 
 func TestAuthority_Verify_rejectsPayloadOfOtherFormat(t *testing.T) {
 	authority := NewAuthority(testSecret)
-	swapPrefix := strings.NewReplacer(tokenPrefix, extendedTokenPrefix, extendedTokenPrefix, tokenPrefix)
 	propertytest.Check(t, func(t *rapid.T) {
-		_, err := authority.Verify(swapPrefix.Replace(authority.Sign(drawClaims(t))), testTime)
-		require.ErrorIs(t, err, ErrInvalidToken)
+		token := authority.Sign(drawClaims(t))
+		for _, prefix := range tokenPrefixes {
+			if edited := prefix + token[len(prefix):]; edited != token {
+				_, err := authority.Verify(edited, testTime)
+				require.ErrorIs(t, err, ErrInvalidToken)
+			}
+		}
 	})
 }
 

@@ -5,7 +5,9 @@ import (
 	"io"
 
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // AdvertiseFetch sends the capabilities of protocol version 2, or the refs and capabilities of version 0.
@@ -35,15 +37,26 @@ func (c *Call) ReadPushAdvertisement(ctx context.Context, client *shardapi.PushC
 	return c.Backend.Advertise(ctx, c.Target, client, 0)
 }
 
-// AdvertisePush sends a result of ReadPushAdvertisement.
+// AdvertisePush sends a result of ReadPushAdvertisement, without the refs that the token may not write.
 func (c *Call) AdvertisePush(ctx context.Context, advertisement *shardapi.Advertisement, options protocol.ReceivePackOptions, output Output) error {
-	e := exchange{c, output}
-	if advertisement.Refs.Omitted {
+	e, list := exchange{c, output}, advertisement.Refs
+	if patterns := c.Claims.PushRefs; patterns != nil {
+		refs := openRefs(&list)
+		list = model.RefList{Haves: appendNewIDs(list.Haves, listBranchHaves(refs, patterns, advertisement.DefaultBranch))}
+		for ref := range patterns.Iterate(refs) {
+			if list.Refs = append(list.Refs, ref); len(list.Refs) > actorapi.MaxCachedRefs {
+				return e.sendRefList(ctx, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
+					return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, patterns.Iterate(refs), list.Haves, options)
+				})
+			}
+		}
+	}
+	if list.Omitted {
 		return e.sendRefList(ctx, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
-			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), advertisement.Refs.Haves, options)
+			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), list.Haves, options)
 		})
 	}
 	buffer := getBuffer()
-	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs, options)
+	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &list, options)
 	return e.sendBuffer(ctx, buffer, false)
 }

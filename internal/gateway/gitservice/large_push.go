@@ -165,7 +165,7 @@ func (e *pushExchange) startPush(ctx context.Context, received *admission.Buffer
 			request.Pack, push.err = selectPack(push.commands, rest)
 		}
 		if push.err == nil {
-			push.result, push.err = e.Push(ctx, request)
+			push.result, push.err = e.pushAllowedUpdates(ctx, request)
 		}
 	}()
 	return push

@@ -25,10 +25,14 @@ func (e exchange) sendRefList(ctx context.Context, list *model.RefList, write fu
 	output.slot.BeginTransfer(e.Target.Name)
 	defer output.slot.Release()
 	e.output.Begin(UnknownSize, false)
+	return write(output, openRefs(list))
+}
+
+func openRefs(list *model.RefList) protocol.Refs {
 	if list.Omitted {
-		return write(output, layer.ImportRuns(list.Runs))
+		return layer.ImportRuns(list.Runs)
 	}
-	return write(output, protocol.SortedRefs(list.Refs))
+	return protocol.SortedRefs(list.Refs)
 }
 
 type slotWriter struct {

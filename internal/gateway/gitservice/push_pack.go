@@ -11,6 +11,9 @@ import (
 
 // Push applies request, which is for c.Target. Every change of a ref, by any transport, goes through it.
 func (c *Call) Push(ctx context.Context, request *shardapi.PushRequest) (*model.PushResult, error) {
+	if err := c.CheckUpdates(request.Updates); err != nil {
+		return nil, err
+	}
 	return c.Backend.Push(ctx, request)
 }
 

@@ -52,7 +52,7 @@ func (c *Call) ReceivePack(ctx context.Context, delivery Delivery, input Input, 
 	if request.Pack, err = selectPack(commands, rest); err != nil {
 		return e.sendReport(ctx, commands, nil, err)
 	}
-	result, err := e.Push(ctx, request)
+	result, err := e.pushAllowedUpdates(ctx, request)
 	return e.sendReport(ctx, commands, result, err)
 }
 

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"iter"
+	"slices"
 	"strings"
 
 	"gitfleet/internal/model"
@@ -12,6 +13,8 @@ type Refs interface {
 	Find(name string) (model.Ref, bool)
 	// Iterate returns the refs whose name starts with prefix, in byte order.
 	Iterate(prefix string) iter.Seq[model.Ref]
+	// IterateFrom returns the refs whose name is at least start, in byte order.
+	IterateFrom(start string) iter.Seq[model.Ref]
 }
 
 // SortedRefs is a list of refs in byte order of their names.
@@ -24,6 +27,12 @@ func (r SortedRefs) Find(name string) (model.Ref, bool) {
 		return model.Ref{}, false
 	}
 	return r[index], true
+}
+
+// IterateFrom implements Refs.
+func (r SortedRefs) IterateFrom(start string) iter.Seq[model.Ref] {
+	index, _ := SearchRefs(r, start)
+	return slices.Values(r[index:])
 }
 
 // Iterate implements Refs.

@@ -274,6 +274,10 @@ class Token(Model):
     access: str
     read_repos: list[str] = Field(default=[])
     """Further repositories that the token may read. A namespace write token may also fork them."""
+    push_refs: list[str] | None = Field(default=None)
+    """The only refs that the token may change, such as refs/heads/agent-7/*. A final * matches any suffix,
+    and an empty list allows none. By default, those that the caller may change.
+    """
     label: str | None = Field(default=None)
     """Names the token's holder in ref events and in the audit log. At most 100 bytes of UTF-8."""
     expires_at: datetime

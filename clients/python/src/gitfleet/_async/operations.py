@@ -26,6 +26,7 @@ class AsyncOperations:
         labels: dict[str, str] | Omitted = OMITTED,
         access: Literal["read", "push", "write"] | Omitted = OMITTED,
         read_repos: list[str] | Omitted = OMITTED,
+        push_refs: list[str] | Omitted = OMITTED,
         token_label: str | Omitted = OMITTED,
         idempotency_key: str | Omitted = OMITTED,
     ) -> models.Repository:
@@ -50,6 +51,9 @@ class AsyncOperations:
         read_repos: Further repositories that the token may read. A namespace write token may also fork
         them.
 
+        push_refs: The only refs that the token may change, such as refs/heads/agent-7/*. A final * matches
+        any suffix, and an empty list allows none. By default, those that the caller may change.
+
         token_label: Names the token's holder in ref events and in the audit log. At most 100 bytes of
         UTF-8.
         """
@@ -69,6 +73,7 @@ class AsyncOperations:
                 "labels": labels,
                 "access": access,
                 "read_repos": read_repos,
+                "push_refs": push_refs,
                 "token_label": token_label,
             },
             idempotency_key=choose_idempotency_key(idempotency_key),
@@ -275,6 +280,7 @@ class AsyncOperations:
         labels: dict[str, str] | Omitted = OMITTED,
         access: Literal["read", "push", "write"] | Omitted = OMITTED,
         read_repos: list[str] | Omitted = OMITTED,
+        push_refs: list[str] | Omitted = OMITTED,
         token_label: str | Omitted = OMITTED,
         idempotency_key: str | Omitted = OMITTED,
     ) -> models.Repository:
@@ -302,6 +308,9 @@ class AsyncOperations:
         read_repos: Further repositories that the token may read. A namespace write token may also fork
         them.
 
+        push_refs: The only refs that the token may change, such as refs/heads/agent-7/*. A final * matches
+        any suffix, and an empty list allows none. By default, those that the caller may change.
+
         token_label: Names the token's holder in ref events and in the audit log. At most 100 bytes of
         UTF-8.
         """
@@ -323,6 +332,7 @@ class AsyncOperations:
                 "labels": labels,
                 "access": access,
                 "read_repos": read_repos,
+                "push_refs": push_refs,
                 "token_label": token_label,
             },
             idempotency_key=choose_idempotency_key(idempotency_key),
@@ -889,6 +899,7 @@ class AsyncOperations:
         namespace: str | Omitted = OMITTED,
         access: Literal["read", "push", "write"],
         read_repos: list[str] | Omitted = OMITTED,
+        push_refs: list[str] | Omitted = OMITTED,
         label: str | Omitted = OMITTED,
         ttl_seconds: int | Omitted = OMITTED,
         idempotency_key: str | Omitted = OMITTED,
@@ -901,6 +912,9 @@ class AsyncOperations:
 
         read_repos: Further repositories that the token may read. A namespace write token may also fork
         them.
+
+        push_refs: The only refs that the token may change, such as refs/heads/agent-7/*. A final * matches
+        any suffix, and an empty list allows none. By default, those that the caller may change.
 
         label: Names the token's holder in ref events and in the audit log. At most 100 bytes of UTF-8.
 
@@ -916,6 +930,7 @@ class AsyncOperations:
                 "namespace": namespace,
                 "access": access,
                 "read_repos": read_repos,
+                "push_refs": push_refs,
                 "label": label,
                 "ttl_seconds": ttl_seconds,
             },
