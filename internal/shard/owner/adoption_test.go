@@ -24,7 +24,7 @@ func TestOwner_listsNoLaterRefsForAStateBeforeTheFirstPush(t *testing.T) {
 	requireCall(n, shardapi.Push, push)
 	require.Equal(t, "master", n.getState(target).DefaultBranch)
 
-	refs, err := l.listRefs(t.Context(), emptyState)
+	refs, err := l.asRead().ListRefs(t.Context(), emptyState)
 	require.NoError(t, err)
 	require.Empty(t, refs.Refs)
 }

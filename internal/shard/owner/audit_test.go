@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/status"
@@ -36,7 +37,7 @@ func (n *testNode) addAuditRecord() uint64 {
 
 // getFutureSequence returns the sequence number of a record of another shard, which is ahead of this one's time.
 func getFutureSequence(offset time.Duration) uint64 {
-	return convertToAuditSequence(time.Now().Add(offset).UnixMilli())
+	return kernel.ConvertToAuditSequence(time.Now().Add(offset).UnixMilli())
 }
 
 func TestReadAudit_sealsWithoutALogEntryAndBindsTheNextLeader(t *testing.T) {
@@ -67,8 +68,8 @@ func TestReadAudit_isNotOvertakenByARunningProposal(t *testing.T) {
 	c := newTestCluster(t, []model.NodeID{1})
 	var holdsRecord atomic.Bool
 	isHeld, released := make(chan struct{}), make(chan struct{})
-	c.stepHook = func(kind stepKind, entry []byte) (bool, error) {
-		if command, _ := catalog.DecodeCommand(entry); kind == proposalStep && command.Audit != nil && holdsRecord.Swap(false) {
+	c.stepHook = func(kind kernel.StepKind, entry []byte) (bool, error) {
+		if command, _ := catalog.DecodeCommand(entry); kind == kernel.ProposalStep && command.Audit != nil && holdsRecord.Swap(false) {
 			close(isHeld)
 			<-released
 		}
@@ -80,7 +81,7 @@ func TestReadAudit_isNotOvertakenByARunningProposal(t *testing.T) {
 	reservation := queryCatalog(t, l, (*catalog.Catalog).GetAuditReservation)
 	holdsRecord.Store(true)
 	var proposal sync.WaitGroup
-	proposal.Go(func() { _, _ = l.propose(&catalog.Command{Audit: &model.AuditRecord{Namespace: "a"}}) })
+	proposal.Go(func() { _, _ = l.Propose(&catalog.Command{Audit: &model.AuditRecord{Namespace: "a"}}) })
 	<-isHeld
 	_, err := callNode(n, shardapi.ReadAudit, newReadAuditCall(reservation))
 	close(released)
@@ -92,7 +93,7 @@ func TestReadAudit_isNotOvertakenByARunningProposal(t *testing.T) {
 func TestAuditRecord_followsTheReservationsThatAForcedRecoveryHasLost(t *testing.T) {
 	t.Parallel()
 	n := startSingleOwner(t)
-	cursor := getFutureSequence(auditReservationPeriod - time.Second)
+	cursor := getFutureSequence(kernel.AuditReservationPeriod - time.Second)
 	requireCommand(t, n.waitForLeader(1), catalog.Command{PinRebuild: &catalog.PinRebuild{}})
 	require.Greater(t, n.addAuditRecord(), cursor)
 }
@@ -111,7 +112,7 @@ func TestReadAudit_returnsTheFirstRecordsOfSeveralShards(t *testing.T) {
 	for index := range 30 {
 		l := []leader{first, second, first}[index%3]
 		requireCommand(t, l, catalog.Command{Audit: &model.AuditRecord{Namespace: "a"}})
-		position := model.AuditPosition{Sequence: queryCatalog(t, l, (*catalog.Catalog).GetAuditSeal), Shard: l.shard.id}
+		position := model.AuditPosition{Sequence: queryCatalog(t, l, (*catalog.Catalog).GetAuditSeal), Shard: l.ShardID}
 		expected.Entries = append(expected.Entries, shardapi.AuditEntry{Position: position})
 	}
 	expected.KeepFirst(len(expected.Entries))
@@ -129,12 +130,12 @@ func TestAuditedChanges_leaveDiskSpaceForDeletions(t *testing.T) {
 	c.ownerDisk = diskspace.NewFixedMonitor(diskspace.MinForAuditedChanges - 1)
 	l := c.startNode(1).waitForLeader(1)
 	target := shardapi.Target{Name: "a/" + addRecord(t, l, model.Repository{}).String(), Audit: &model.AuditRecord{Namespace: "a"}}
-	_, err := l.updateRepository(t.Context(), &shardapi.ChangeCall{Target: target, Attempt: newAttempt()})
+	_, err := l.asRecords().UpdateRepository(t.Context(), &shardapi.ChangeCall{Target: target, Attempt: newAttempt()})
 	require.Equal(t, status.Overloaded, status.GetCode(err))
-	_, err = l.putIdempotencyRecord(t.Context(), &target, &shardapi.IdempotencyRecordCall{IdempotencyRecord: []byte{0}, Audit: target.Audit})
+	_, err = l.PutIdempotencyRecord(t.Context(), &target, &shardapi.IdempotencyRecordCall{IdempotencyRecord: []byte{0}, Audit: target.Audit})
 	require.Equal(t, status.Overloaded, status.GetCode(err))
-	_, err = l.deleteRepository(t.Context(), &shardapi.ChangeCall{Target: target, Attempt: newAttempt()})
+	_, err = l.asRecords().DeleteRepository(t.Context(), &shardapi.ChangeCall{Target: target, Attempt: newAttempt()})
 	require.NoError(t, err)
-	_, err = l.restoreRepository(t.Context(), &shardapi.ChangeCall{Target: target, Attempt: newAttempt()})
+	_, err = l.asRecords().RestoreRepository(t.Context(), &shardapi.ChangeCall{Target: target, Attempt: newAttempt()})
 	require.Equal(t, status.Overloaded, status.GetCode(err))
 }

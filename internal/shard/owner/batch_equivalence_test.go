@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/owner/push"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
@@ -133,20 +134,20 @@ func (n *testNode) callPush(call *shardapi.PushCall) (outcome pushOutcome) {
 
 // callPushesInBatch occupies the write queue of repository id until all calls wait in it, in their order.
 func (n *testNode) callPushesInBatch(id model.RepoID, calls []*shardapi.PushCall) []pushOutcome {
-	s := n.waitForLeader(id.Shard()).shard
-	outcomes, blocker := make([]pushOutcome, len(calls)), new(queuedWrite)
+	s := n.waitForLeader(id.Shard()).asPush().State
+	outcomes, blocker := make([]pushOutcome, len(calls)), new(push.QueuedWrite)
 	var pushes sync.WaitGroup
-	_, err := s.writes.submit(id, blocker, func(_ model.RepoID, batch []*queuedWrite) {
+	_, err := s.Writes.Submit(id, blocker, func(_ model.RepoID, batch []*push.QueuedWrite) {
 		if batch[0] != blocker {
-			s.runBatch(id, batch)
+			s.RunBatch(id, batch)
 			return
 		}
 		for index, call := range calls {
 			pushes.Go(func() { outcomes[index] = n.callPush(call) })
 			waitUntil(n.t, func() bool {
-				s.writes.mutex.Lock()
-				defer s.writes.mutex.Unlock()
-				return len(s.writes.waiting[id]) > index
+				s.Writes.Mutex.Lock()
+				defer s.Writes.Mutex.Unlock()
+				return len(s.Writes.Waiting[id]) > index
 			})
 		}
 	})

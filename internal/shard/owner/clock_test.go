@@ -51,7 +51,7 @@ func TestExpiry_endsNoDeadlineEarlyWithOneWrongClock(t *testing.T) {
 			// Only one of the two clocks has passed this time.
 			pending := addRecord(t, l, model.Repository{ExpiresAt: start + ((clockErrors[1]+clockErrors[2])/2 - time.Minute).Milliseconds()})
 			expired := addRecord(t, l, model.Repository{ExpiresAt: 1})
-			_, err := l.expireRows()
+			_, err := l.asRecords().ExpireRows()
 			require.NoError(t, err)
 			getRecord := func(id model.RepoID) *model.Repository {
 				return queryCatalog(t, l, func(c *catalog.Catalog) *model.Repository { return c.GetRepository(id) })
@@ -67,10 +67,10 @@ func TestExpiry_endsNoDeadlineEarlyWithOneWrongClock(t *testing.T) {
 
 			// Idempotency records, feed rows and garbage marks count from the same field of the command.
 			command := &catalog.Command{MarkGarbage: &pending}
-			_, err = l.propose(command)
+			_, err = l.Propose(command)
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, command.Time, start)
-			require.Greater(t, getRecord(pending).GarbageMark.Time, l.readExpiryTime())
+			require.Greater(t, getRecord(pending).GarbageMark.Time, l.asGC().ReadExpiryTime())
 		})
 	}
 }

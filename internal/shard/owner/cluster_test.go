@@ -21,6 +21,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/chunkcache"
@@ -42,8 +43,8 @@ type testCluster struct {
 	t *testing.T
 	// voters has the voters of shard 1, shard 2 and so on.
 	voters [][]model.NodeID
-	// stepHook is that of every node, and retention its RestoreWindow and UnreachableRetention.
-	stepHook  stepHook
+	// StepHook is that of every node, and retention its RestoreWindow and UnreachableRetention.
+	stepHook  kernel.StepHook
 	retention time.Duration
 	// ownerDisk, if not nil, replaces the free space that the owners see.
 	ownerDisk *diskspace.Monitor
@@ -108,7 +109,7 @@ func startTwoShards(t *testing.T) (first, second leader) {
 
 func (c *testCluster) startNode(id model.NodeID) *testNode {
 	n := c.startNodeWithoutMethods(id)
-	n.config.Replicas.RegisterMethods(n.workerMux)
+	n.Config.Replicas.RegisterMethods(n.workerMux)
 	n.RegisterMethods(n.host)
 	return n
 }
@@ -133,7 +134,7 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 	n.Service = NewService(Config{
 		Clock:              c.openClock(n.network),
 		MaxRepositoryBytes: 1 << 30, Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: cmp.Or(c.ownerDisk, disk),
-		RestoreWindow: c.retention, UnreachableRetention: c.retention, stepHook: c.stepHook,
+		RestoreWindow: c.retention, UnreachableRetention: c.retention, StepHook: c.stepHook,
 		GetShardEpoch:     func(model.ShardID) uint64 { return c.shardEpoch.Load() },
 		GetCommittedEpoch: func(model.ShardID) model.RecoveryEpoch { return 0 },
 	})
@@ -164,7 +165,7 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 func (n *testNode) waitForLeader(shard model.ShardID) (l leader) {
 	waitUntil(n.t, func() bool {
 		var err error
-		l, err = n.findLeader(func(int) model.ShardID { return shard })
+		l, err = n.findLeader(shard)
 		return err == nil
 	})
 	return l
@@ -197,13 +198,13 @@ func getCallCode[Q, R any](n *testNode, method transport.Method[Q, R], request *
 
 func requireCommand(t *testing.T, l leader, command catalog.Command) catalog.Outcome {
 	t.Helper()
-	outcome, err := l.propose(&command)
+	outcome, err := l.Propose(&command)
 	require.NoError(t, err)
 	return outcome
 }
 
 func queryCatalog[T any](t *testing.T, l leader, query func(*catalog.Catalog) T) T {
-	result, err := replica.QueryCatalog(l.replica, query)
+	result, err := replica.QueryCatalog(l.Replica, query)
 	require.NoError(t, err)
 	return result
 }

@@ -12,6 +12,7 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
@@ -21,8 +22,8 @@ func TestCollection_removesNothingAfterItsTokenIsRevoked(t *testing.T) {
 	var revokeToken atomic.Pointer[func()]
 	c := newTestCluster(t, []model.NodeID{1})
 	c.retention = time.Hour
-	c.stepHook = func(kind stepKind, entry []byte) (runsStep bool, fault error) {
-		if kind == proposalStep && slices.Contains(strings.Fields(describeProposal(entry)), "Commit") {
+	c.stepHook = func(kind kernel.StepKind, entry []byte) (runsStep bool, fault error) {
+		if kind == kernel.ProposalStep && slices.Contains(strings.Fields(describeProposal(entry)), "Commit") {
 			if revoke := revokeToken.Swap(nil); revoke != nil {
 				(*revoke)()
 			}
@@ -43,7 +44,7 @@ func TestCollection_removesNothingAfterItsTokenIsRevoked(t *testing.T) {
 			_, err := callNode(n, shardapi.RevokeToken, &shardapi.RevokeCall{Shard: 1, Token: call.Target.TokenID})
 			assert.NoError(t, err)
 		}))
-		_, err := n.router.CollectGarbage(t.Context(), call)
+		_, err := n.Router.CollectGarbage(t.Context(), call)
 		require.Equal(t, status.Unauthenticated, status.GetCode(err), "%s: %v", name, err)
 		require.Positive(t, requireCall(n, shardapi.CollectGarbage, &shardapi.CollectCall{Target: target, IsImmediate: true}).RemovedObjectCount, name)
 	}

@@ -15,7 +15,7 @@ func TestContent_pinnedQueryRepeatsTheResponseAfterAPush(t *testing.T) {
 	n := startSingleOwner(t)
 	target := n.createTarget("a/b")
 	readContent := func(requestURI string) (body []byte, pinnedQuery string) {
-		response, err := n.config.Workers.RequestContent(t.Context(), *n.getState(target), requestURI, nil)
+		response, err := n.Config.Workers.RequestContent(t.Context(), *n.getState(target), requestURI, nil)
 		require.NoError(t, err, requestURI)
 		defer response.Body.Close()
 		body, err = io.ReadAll(response.Body)

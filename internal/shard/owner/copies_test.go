@@ -40,7 +40,7 @@ func TestMembership_changesOnlyIfEveryVoterIsACopy(t *testing.T) {
 				return report, nil
 			})
 			n.takeLeadership(follower)
-			waitUntil(t, func() bool { return n.config.Replicas.IsComplete(1) })
+			waitUntil(t, func() bool { return n.Config.Replicas.IsComplete(1) })
 			for _, check := range []func() error{
 				func() error { return n.GuardMembership(t.Context(), 1, c.voters[0], func() error { return nil }) },
 				func() error { return n.CheckPromotion(t.Context(), 1, 2) },
@@ -88,7 +88,7 @@ func TestCheckRedundant_keepsAFormerReplicaUntilEveryVoterHasItsLostExtents(t *t
 		lostCount, err := owner.AcceptExtentLoss(t.Context(), 1)
 		return err == nil && lostCount == 1
 	})
-	waitUntil(t, func() bool { return l.checkCopies(t.Context(), c.voters[0]) == nil })
+	waitUntil(t, func() bool { return l.asExtents().CheckCopies(t.Context(), c.voters[0]) == nil })
 
 	require.Error(t, owner.CheckRedundant(t.Context(), 1, 3), "only the owner has the restored extent")
 	waitUntil(t, func() bool { return owner.CheckRedundant(t.Context(), 1, 3) == nil })
@@ -144,8 +144,8 @@ func startOwnerWithReports(t *testing.T, getReport func(isPublicationBlocked boo
 		report.AppliedIndex = math.MaxUint64
 		return &report, nil
 	})
-	membershipMutex.Store(&owner.takeLeadership(follower).shard.membershipMutex)
-	waitUntil(t, func() bool { return owner.config.Replicas.IsComplete(1) })
+	membershipMutex.Store(&owner.takeLeadership(follower).asExtents().State.MembershipMutex)
+	waitUntil(t, func() bool { return owner.Config.Replicas.IsComplete(1) })
 	return owner
 }
 
@@ -161,8 +161,8 @@ func TestMembership_changesWhileAReplicaCopiesTheNewestExtents(t *testing.T) {
 	})
 	waitUntil(t, func() bool { return owner.CheckPromotion(t.Context(), 1, 2) == nil })
 	waitUntil(t, func() bool {
-		l, err := owner.getShardLeader(1)
-		return err == nil && l.checkCopies(t.Context(), []model.NodeID{1, 2}) == nil
+		l, err := owner.findLeader(1)
+		return err == nil && l.asExtents().CheckCopies(t.Context(), []model.NodeID{1, 2}) == nil
 	})
 	waitUntil(t, func() bool {
 		blockedReportCount.Store(0)

@@ -37,9 +37,9 @@ import (
 // These tests are of package replica. They are here because an owner has to write the data.
 
 func (n *testNode) getReplica() *replica.Replica {
-	opened, err := n.getShard(1)
+	opened, err := n.GetShard(1)
 	require.NoError(n.t, err)
-	return opened.replica
+	return opened.Replica
 }
 
 // requireDurableDatabases checks that write has synced the databases before it stores catalog rows.
@@ -215,7 +215,7 @@ func TestDatabaseScan_replacesADatabaseFarAheadInADroppedHistory(t *testing.T) {
 
 	index := requireCommand(t, owner.waitForLeader(1), catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1}}).Index
 	waitUntil(t, func() bool {
-		return follower.host.GetGroup(1).GetStatus().Applied >= index && follower.config.Replicas.IsComplete(1)
+		return follower.host.GetGroup(1).GetStatus().Applied >= index && follower.Config.Replicas.IsComplete(1)
 	})
 	require.NoError(t, repodb.Verify(follower.directory, version))
 	require.NoFileExists(t, repodb.GetPath(follower.directory, unwritten.ID))

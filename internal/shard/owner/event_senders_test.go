@@ -7,6 +7,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/feed"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
@@ -16,10 +17,10 @@ func TestAppendEvents_refusesADelayedEventThatASecondRecoveryDropped(t *testing.
 	n := startSingleOwner(t)
 	l := n.waitForLeader(1)
 	appendEvent := func(epoch model.RecoveryEpoch, index uint64, name string) error {
-		l.shard.observer.feeds.registerReader()
+		l.asFeed().State.Feeds.RegisterReader()
 		event := &catalog.OutboxEvent{Origin: catalog.Origin{Epoch: epoch, Index: index}, Event: model.FeedEvent{Repo: model.NewRepoID(1), Name: name}}
-		call := &appendEventsCall{Shard: 1, Events: []*catalog.OutboxEvent{event}, Senders: []eventSender{{Shard: 1, Epoch: epoch}}}
-		return getError(callNode(n, appendEventsMethod, call))
+		call := &feed.AppendEventsCall{Shard: 1, Events: []*catalog.OutboxEvent{event}, Senders: []feed.EventSender{{Shard: 1, Epoch: epoch}}}
+		return getError(callNode(n, feed.AppendEventsMethod, call))
 	}
 	require.NoError(t, appendEvent(1, 5, "a/first"))
 	requireCommand(t, l, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 2, Phase: catalog.Recovered}})

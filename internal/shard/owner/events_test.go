@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/feed"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
@@ -47,14 +48,14 @@ func TestPurge_waitsUntilOpenFeedsHaveTheEventsOrTimeOut(t *testing.T) {
 	l := n.waitForLeader(1)
 	stalled, reading := n.openEventStream("a/stalled"), n.openEventStream("a/reading")
 	n.pushCommit(reading.Target, object.ID{})
-	require.True(t, l.shard.streams.hasUnsentEvents(n.getState(reading.Target)))
+	require.True(t, l.asFeed().State.Streams.HasUnsentEvents(n.getState(reading.Target)))
 	requireCall(n, shardapi.ReadEvents, reading)
-	require.False(t, l.shard.streams.hasUnsentEvents(n.getState(reading.Target)))
+	require.False(t, l.asFeed().State.Streams.HasUnsentEvents(n.getState(reading.Target)))
 
 	n.pushCommit(stalled.Target, object.ID{})
 	start := time.Now()
 	requireCall(n, shardapi.Delete, &shardapi.ChangeCall{Target: stalled.Target, Attempt: newAttempt(), Purges: true})
-	require.GreaterOrEqual(t, time.Since(start), streamDrainTimeout)
+	require.GreaterOrEqual(t, time.Since(start), feed.StreamDrainTimeout)
 	require.Equal(t, status.NotFound, getCallCode(n, shardapi.Get, &stalled.Target))
 }
 

@@ -222,7 +222,7 @@ type writeChecker struct {
 	finalChecks   []func()
 }
 
-// checkWrite sends a new write with the faults of plan, and compares its report with its effect.
+// CheckWrite sends a new write with the faults of plan, and compares its report with its effect.
 func (c *writeChecker) checkWrite(plan faultPlan) *faultRun {
 	write := c.prepare(c.routedCluster)
 	initialState := write.readState()

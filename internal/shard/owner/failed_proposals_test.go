@@ -12,16 +12,19 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/kernel"
+	"gitfleet/internal/shard/owner/push"
+	"gitfleet/internal/shard/owner/recovery"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
 
-// refuseProposals returns a stepHook that refuses each catalog.Command in which field is set.
-func refuseProposals(field string) stepHook {
-	return func(kind stepKind, entry []byte) (runsStep bool, fault error) {
-		if kind == proposalStep && slices.Contains(strings.Fields(describeProposal(entry)), field) {
+// refuseProposals returns a StepHook that refuses each catalog.Command in which field is set.
+func refuseProposals(field string) kernel.StepHook {
+	return func(kind kernel.StepKind, entry []byte) (runsStep bool, fault error) {
+		if kind == kernel.ProposalStep && slices.Contains(strings.Fields(describeProposal(entry)), field) {
 			return false, status.Errorf(status.Overloaded, "injected refusal of %s", field)
 		}
 		return true, nil
@@ -52,7 +55,7 @@ func listSeqsOfPin(t *testing.T, l leader, parent, fork model.RepoID) []uint64 {
 func TestReleaseAncestors_keepsThePinOnTheParentUnlessEveryStepSucceeds(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	for _, obstacle := range []string{"FreezeLineage", "RecordPins", "RestorePins", "dropped version", "fork of unknown lineage", "running recovery"} {
+	for _, obstacle := range []string{"FreezeLineage", "RecordPins", "RebuildPins", "dropped version", "fork of unknown lineage", "running recovery"} {
 		t.Run(obstacle, func(t *testing.T) {
 			t.Parallel()
 			ancestors, forks := startTwoRefusingShards(t, obstacle)
@@ -75,7 +78,7 @@ func TestReleaseAncestors_keepsThePinOnTheParentUnlessEveryStepSucceeds(t *testi
 				requireCommand(t, forks, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1, Phase: catalog.RebuildingPins}})
 			}
 			requireCommand(t, ancestors, catalog.Command{Delete: &parent})
-			t.Log(forks.reviewLineage(getRecord(t, forks, fork)))
+			t.Log(forks.asGC().ReviewLineage(getRecord(t, forks, fork)))
 			require.NotEmpty(t, listSeqsOfPin(t, ancestors, parent, fork))
 		})
 	}
@@ -84,7 +87,7 @@ func TestReleaseAncestors_keepsThePinOnTheParentUnlessEveryStepSucceeds(t *testi
 func TestClaimPins_completesOnlyOnceEveryLayerIsPinned(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	for _, refusedField := range []string{"none", "RestorePins", "RecordPins"} {
+	for _, refusedField := range []string{"none", "RebuildPins", "RecordPins"} {
 		t.Run(refusedField, func(t *testing.T) {
 			t.Parallel()
 			recovered, intact := startTwoRefusingShards(t, refusedField)
@@ -93,7 +96,7 @@ func TestClaimPins_completesOnlyOnceEveryLayerIsPinned(t *testing.T) {
 			orphaned := addRecord(t, intact, newForkRecord(model.NewRepoID(2), root))
 			frozen := addRecord(t, intact, newForkRecord(addRecord(t, intact, model.Repository{}), root))
 			requireCommand(t, intact, catalog.Command{FreezeLineage: &frozen})
-			_, err := intact.claimPins(t.Context(), &claimPinsCall{Shard: 2, Recovered: 1})
+			_, err := intact.asRecovery().ClaimPins(t.Context(), &recovery.ClaimPinsCall{Shard: 2, Recovered: 1})
 			if refusedField != "none" {
 				require.Error(t, err)
 				return
@@ -110,18 +113,18 @@ func TestClaimPins_completesOnlyOnceEveryLayerIsPinned(t *testing.T) {
 func TestRecovery_failsAStepWhoseProposalIsRefused(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	recovered, intact := startTwoRefusingShards(t, "RestorePins")
+	recovered, intact := startTwoRefusingShards(t, "RebuildPins")
 	addRecord(t, intact, newForkRecord(addRecord(t, recovered, model.Repository{})))
-	_, err := intact.claimPins(t.Context(), &claimPinsCall{Shard: 2, Recovered: 1})
+	_, err := intact.asRecovery().ClaimPins(t.Context(), &recovery.ClaimPinsCall{Shard: 2, Recovered: 1})
 	require.Error(t, err)
 
 	recovered, _ = startTwoRefusingShards(t, "Revoke")
-	require.Error(t, recovered.restoreRevocations([]model.TokenID{model.NewTokenID(model.SystemShard)}))
+	require.Error(t, recovered.asRecovery().RestoreRevocations([]model.TokenID{model.NewTokenID(model.SystemShard)}))
 
-	recovered, _ = startTwoRefusingShards(t, "Recovery")
-	recovered.term = model.RecoveryEpoch(1).GetFirstTerm()
+	recovered, _ = startTwoRefusingShards(t, "PinRebuild")
+	recovered.Term = model.RecoveryEpoch(1).GetFirstTerm()
 	for range 2 {
-		require.Error(t, recovered.enterEpoch())
+		require.Error(t, recovered.EnterEpoch())
 	}
 }
 
@@ -132,16 +135,16 @@ func TestCopyRevocations_doesNotRelyOnASourceThatIsRestoringItsOwn(t *testing.T)
 	l, source := c.startNode(1).waitForLeader(1), c.startNodeWithoutMethods(2)
 	var callCount atomic.Int64
 	token := model.NewTokenID(model.SystemShard)
-	listRevocationsMethod.Handle(source.network.Mux(), func(_ context.Context, call *revocationsCall) (*revocationsResponse, error) {
+	recovery.ListRevocationsMethod.Handle(source.network.Mux(), func(_ context.Context, call *recovery.RevocationsCall) (*recovery.RevocationsResponse, error) {
 		switch {
 		case callCount.Add(1) == 1:
 			return nil, status.Errorf(status.Overloaded, "injected refusal")
 		case call.After.IsZero():
-			return &revocationsResponse{Tokens: slices.Repeat([]model.TokenID{token}, revocationPageSize)}, nil
+			return &recovery.RevocationsResponse{Tokens: slices.Repeat([]model.TokenID{token}, recovery.RevocationPageSize)}, nil
 		}
-		return &revocationsResponse{Recovery: catalog.PinRebuild{Phase: catalog.Recovered}}, nil
+		return &recovery.RevocationsResponse{Recovery: catalog.PinRebuild{Phase: catalog.Recovered}}, nil
 	})
-	require.NoError(t, l.copyRevocations(t.Context(), 2), "the first page may have been incomplete")
+	require.NoError(t, l.asRecovery().CopyRevocations(t.Context(), 2), "the first page may have been incomplete")
 	require.True(t, queryCatalog(t, l, func(c *catalog.Catalog) bool { return c.IsRevoked(token) }))
 }
 
@@ -192,8 +195,8 @@ func TestFinishPush_failsOnlyAPushOfWhichNothingWasApplied(t *testing.T) {
 	for _, firstReason := range []string{"", protocol.StaleReason} {
 		result, err := (&model.PushResult{Rejections: []string{firstReason, protocol.StaleReason}}).MarshalMsg(nil)
 		require.NoError(t, err)
-		toDeletedRepository := &queuedWrite{call: call, checked: &checkedPush{push: describePush(&call.Request)}}
-		response, err := l.finishPush(t.Context(), toDeletedRepository, &shardapi.WriteResponse{Result: result}, nil)
+		toDeletedRepository := &push.QueuedWrite{Call: call, Checked: &push.CheckedPush{Push: push.DescribePush(&call.Request)}}
+		response, err := l.asPush().FinishPush(t.Context(), toDeletedRepository, &shardapi.WriteResponse{Result: result}, nil)
 		require.Equal(t, firstReason == "", err == nil)
 		if err == nil {
 			require.Contains(t, string(response.Result), protocol.PossibleCopyReason)

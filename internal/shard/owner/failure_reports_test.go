@@ -14,6 +14,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/fork"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb"
@@ -58,7 +59,7 @@ func sumFailures(name, task string) (sum float64) {
 func TestMaintenance_countsEveryFailureAndLogsTheFirst(t *testing.T) {
 	const metric = "gitfleet_shard_background_tasks_total"
 	readWarnings, initialCount := captureWarnings(t), sumFailures(metric, "collection")
-	l := startLeader(t, func(context.Context, *pinCall) (*actorapi.Empty, error) {
+	l := startLeader(t, func(context.Context, *fork.PinCall) (*actorapi.Empty, error) {
 		return nil, status.Errorf(status.Overloaded, "the shard refuses every call")
 	})
 	require.NoError(t, addDeletedFork(l, model.NewRepoID(1), 2))
@@ -78,11 +79,11 @@ func TestCheckpoint_countsAndLogsFailure(t *testing.T) {
 	require.NoError(t, os.MkdirAll(filepath.Dir(databaseDirectory), 0o700))
 	require.NoError(t, os.WriteFile(databaseDirectory, nil, 0o600))
 	for _, command := range []*catalog.Command{{Create: &model.Repository{State: model.RepoState{ID: id}, Name: "a/b"}}, {Commit: &catalog.Commit{Repo: id}}} {
-		_, err := l.propose(command)
+		_, err := l.Propose(command)
 		require.NoError(t, err)
 	}
 
-	require.Error(t, l.group.Checkpoint(t.Context()))
+	require.Error(t, l.Group.Checkpoint(t.Context()))
 	require.Contains(t, readWarnings(), `level=WARN msg="checkpoint failed" shard=1`)
 	for index, name := range metricNames {
 		require.Greater(t, sumFailures(name, ""), initialCounts[index], name)

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/feed"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
@@ -113,7 +115,7 @@ var attemptMethodIDs = []uint8{shardapi.Create.GetID(), shardapi.Update.GetID(),
 
 // interceptCall is a transport.Interceptor.
 func (f *faultInjector) interceptCall(ctx context.Context, methodID uint8, request any, runHandler func(context.Context) error) error {
-	if methodID == appendEventsMethod.GetID() { // No write waits for the feed.
+	if methodID == feed.AppendEventsMethod.GetID() { // No write waits for the feed.
 		return runHandler(ctx)
 	}
 	var deliverAttempt func(context.Context) error
@@ -135,13 +137,13 @@ func (f *faultInjector) interceptCall(ctx context.Context, methodID uint8, reque
 	return fault
 }
 
-// interceptStep is a stepHook.
-func (f *faultInjector) interceptStep(kind stepKind, entry []byte) (runsStep bool, fault error) {
-	if kind == proposalStep {
+// interceptStep is a StepHook.
+func (f *faultInjector) interceptStep(kind kernel.StepKind, entry []byte) (runsStep bool, fault error) {
+	if kind == kernel.ProposalStep {
 		return f.chooseFault(describeProposal(entry), nil)
 	}
 	runsStep, fault = f.chooseFault(string(kind), nil)
-	if kind == workerStep && status.GetCode(fault) == status.OutcomeUnknown {
+	if kind == kernel.WorkerStep && status.GetCode(fault) == status.OutcomeUnknown {
 		fault = status.Errorf(status.Unavailable, "%v", fault) // worker.Call converts the code likewise.
 	}
 	return runsStep, fault
@@ -153,7 +155,7 @@ func describeProposal(entry []byte) string {
 	if err != nil {
 		panic(err)
 	}
-	description := string(proposalStep)
+	description := string(kernel.ProposalStep)
 	for field, value := range reflect.ValueOf(*command).Fields() {
 		if !value.IsZero() {
 			description += " " + field.Name

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-	_ "unsafe" // Required by go:linkname.
+	_ "unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +16,8 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/gc"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
@@ -68,7 +70,7 @@ func TestOwner_keepsTheLineageAfterAFlatteningAboveTheGrowthLimit(t *testing.T) 
 	parent, tip := c.createLineageWithExcessRefs(shard)
 	fork := c.createRepository(shardapi.CreateRequest{Target: c.newTarget(shard), Parent: &parent, Ref: "main", MaxBytes: 10_000})
 	state := c.findRepository(fork).State
-	runCompaction := func() error { return (<-l.startCompaction(state.ID, minorCompaction)).Err }
+	runCompaction := func() error { return (<-l.asGC().StartCompaction(state.ID, gc.MinorCompaction)).Err }
 	require.ErrorContains(t, runCompaction(), "quota exceeded")
 
 	tip = c.requirePush(newCommitPush(fork, tip, "pushed"))
@@ -99,8 +101,8 @@ func TestCollectGarbage_setsTheForkDeadlineOfItsCollection(t *testing.T) {
 	var onProposal atomic.Pointer[func()]
 	c := newTestCluster(t, []model.NodeID{1})
 	c.retention = time.Hour
-	c.stepHook = func(kind stepKind, _ []byte) (runsStep bool, fault error) {
-		if callback := onProposal.Load(); callback != nil && kind == proposalStep {
+	c.stepHook = func(kind kernel.StepKind, _ []byte) (runsStep bool, fault error) {
+		if callback := onProposal.Load(); callback != nil && kind == kernel.ProposalStep {
 			(*callback)()
 		}
 		return true, nil
@@ -112,15 +114,15 @@ func TestCollectGarbage_setsTheForkDeadlineOfItsCollection(t *testing.T) {
 	require.Empty(t, requireCall(n, shardapi.Push, rewind).Result)
 
 	id, start := n.getState(target).ID, time.Now()
-	var observed atomic.Pointer[runningCollection]
+	var observed atomic.Pointer[gc.RunningCollection]
 	onProposal.Store(new(func() {
-		if running, found := l.shard.collections.Load(id); found {
-			observed.Store(running.(*runningCollection))
+		if running, found := l.asGC().State.Collections.Load(id); found {
+			observed.Store(running.(*gc.RunningCollection))
 		}
 	}))
 	requireCall(n, shardapi.CollectGarbage, &shardapi.CollectCall{Target: target, IsImmediate: true})
 	require.NotNil(t, observed.Load())
-	require.WithinRange(t, observed.Load().forkDeadline, start.Add(maxCollectionWait), time.Now().Add(maxCollectionWait))
+	require.WithinRange(t, observed.Load().ForkDeadline, start.Add(gc.MaxCollectionWait), time.Now().Add(gc.MaxCollectionWait))
 }
 
 // forkDuringCollection returns the lineage of a fork whose parent is due for flattening, and has a collection that ends when the fork waits for it.
@@ -133,15 +135,15 @@ func forkDuringCollection(t *testing.T, forkDeadline time.Time) model.Lineage {
 		newest = c.createRepository(shardapi.CreateRequest{Target: c.newTarget(shard), Parent: new(newest)})
 		tip = c.requirePush(newCommitPush(newest, tip, fmt.Sprint(level)))
 	}
-	id, running := c.findRepository(newest).State.ID, &runningCollection{finished: make(chan struct{}), forkDeadline: forkDeadline}
-	l.shard.collections.Store(id, running)
+	id, running := c.findRepository(newest).State.ID, &gc.RunningCollection{Finished: make(chan struct{}), ForkDeadline: forkDeadline}
+	l.asGC().State.Collections.Store(id, running)
 	go func() {
 		select {
-		case running.finished <- struct{}{}: // The fork is waiting.
+		case running.Finished <- struct{}{}: // The fork is waiting.
 		case <-t.Context().Done():
 		}
-		l.shard.collections.Delete(id)
-		close(running.finished)
+		l.asGC().State.Collections.Delete(id)
+		close(running.Finished)
 	}()
 	fork := c.createRepository(shardapi.CreateRequest{Target: c.newTarget(shard), Parent: &newest})
 	return c.findRepository(fork).State.Lineage

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
@@ -26,7 +27,7 @@ func TestIdempotencyRecords_ofARepositoryTokenAreLimited(t *testing.T) {
 		key := token
 		key[0] = byte(index)
 		return getError(callNode(n, shardapi.IdempotencyRecord, &shardapi.IdempotencyRecordCall{
-			Name: target.Name, TokenID: token, Idempotency: model.Idempotency{Key: key}, Put: true, IdempotencyRecord: make([]byte, minIdempotencyLimitBytes/recordCount),
+			Name: target.Name, TokenID: token, Idempotency: model.Idempotency{Key: key}, Put: true, IdempotencyRecord: make([]byte, kernel.MinIdempotencyLimitBytes/recordCount),
 		}))
 	}
 	setMaxBytes(4096)

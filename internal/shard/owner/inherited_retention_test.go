@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
@@ -28,7 +29,7 @@ func TestSetInheritedRetention_listsWhatAPurgedRecentAncestorDropped(t *testing.
 	buildRequest := func(ctx context.Context) *actorapi.StageRequest {
 		const expiryTime = 1000
 		request := &actorapi.StageRequest{ClusterVersion: model.ClusterVersion4}
-		c.waitForLeader(2).setInheritedRetention(ctx, request, fork, ancestorStates{fork.ParentID: {CreatedAt: expiryTime}}, expiryTime)
+		c.waitForLeader(2).asGC().SetInheritedRetention(ctx, request, fork, ancestorStates{fork.ParentID: {CreatedAt: expiryTime}}, expiryTime)
 		return request
 	}
 	request := buildRequest(t.Context())
@@ -54,9 +55,9 @@ func TestSetInheritedRetention_listsWhatAFlattenedAncestorDropped(t *testing.T) 
 	flattened, l := c.findRepository(parent), c.waitForLeader(1)
 	require.Len(t, flattened.State.Lineage.Ancestors, 1)
 	request := &actorapi.StageRequest{ClusterVersion: model.ClusterVersion4}
-	l.setInheritedRetention(t.Context(), request, flattened, nil, 0)
+	l.asGC().SetInheritedRetention(t.Context(), request, flattened, nil, 0)
 	// Seq 1 precedes the repository's own deletion.
-	inherited, err := l.listFormerTargets(t.Context(), &checkLayerCall{Layer: model.LayerID{Repo: flattened.State.ID, Seq: 1}})
+	inherited, err := l.asGC().ListFormerTargets(t.Context(), &kernel.CheckLayerCall{Layer: model.LayerID{Repo: flattened.State.ID, Seq: 1}})
 	require.NoError(t, err)
 	for _, targets := range []*model.TargetList{request.FormerTargets[1], inherited} {
 		require.Contains(t, []*model.TargetList{{IDs: []object.ID{commit}}, {IsUnknown: true}}, targets, "the list is unknown if a call of the flattening timed out")
@@ -68,12 +69,12 @@ func TestSetInheritedRetention_expiresNoLayerDuringTheRetentionOfARestore(t *tes
 	t.Parallel()
 	c := startRoutedCluster(t)
 	l, startTime := c.waitForLeader(1), time.Now()
-	begun, err := l.beginImport(t.Context(), &backupapi.BeginCall{Name: c.newTarget(1).Name, IsPublished: true})
+	begun, err := l.asBackup().BeginImport(t.Context(), &backupapi.BeginCall{Name: c.newTarget(1).Name, IsPublished: true})
 	require.NoError(t, err)
-	_, err = l.finishImport(t.Context(), &backupapi.FinishCall{Import: *begun.Import, Repository: &model.Repository{Origin: new(model.VersionMapping)}})
+	_, err = l.asBackup().FinishImport(t.Context(), &backupapi.FinishCall{Import: *begun.Import, Repository: &model.Repository{Origin: new(model.VersionMapping)}})
 	require.NoError(t, err)
 	root, expired, restored := model.LayerID{Repo: model.NewRepoID(1)}, model.LayerID{Repo: addRecord(t, l, model.Repository{})}, model.LayerID{Repo: begun.Import.Repo}
-	targets, err := l.listFormerTargets(t.Context(), &checkLayerCall{Layer: restored})
+	targets, err := l.asGC().ListFormerTargets(t.Context(), &kernel.CheckLayerCall{Layer: restored})
 	require.NoError(t, err)
 	for name, fork := range map[string]*model.Repository{
 		"inherited": {State: model.RepoState{Lineage: model.Lineage{Ancestors: []model.LayerID{root, expired, restored}}}},
@@ -81,7 +82,7 @@ func TestSetInheritedRetention_expiresNoLayerDuringTheRetentionOfARestore(t *tes
 	} {
 		for expiryTime, expectedCount := range map[time.Time]int{startTime.Add(-time.Hour): 0, startTime.Add(time.Hour): 1} {
 			request := &actorapi.StageRequest{ClusterVersion: model.ClusterVersion4}
-			l.setInheritedRetention(t.Context(), request, fork, ancestorStates{expired.Repo: {CreatedAt: 1}}, expiryTime.UnixMilli())
+			l.asGC().SetInheritedRetention(t.Context(), request, fork, ancestorStates{expired.Repo: {CreatedAt: 1}}, expiryTime.UnixMilli())
 			require.Equal(t, expectedCount, request.ExpiredLayerCount, name)
 		}
 	}
@@ -111,6 +112,6 @@ func TestAncestorStates_isRestrictionExpired_needsAnExpiredDescendantOfTheSource
 		for _, id := range test.layers {
 			lineage.Ancestors = append(lineage.Ancestors, model.LayerID{Repo: id})
 		}
-		require.Equal(t, test.expected, states.isRestrictionExpired(lineage, test.expiredCount, marginMilliseconds), name)
+		require.Equal(t, test.expected, states.IsRestrictionExpired(lineage, test.expiredCount, marginMilliseconds), name)
 	}
 }

@@ -10,12 +10,13 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/support/prerequisite"
 )
 
 // transferShard gives the leadership of shard 1 to its other voter.
 func (c *routedCluster) transferShard() {
-	index := int(c.waitForLeader(1).service.config.Network.Self()) - 1
+	index := int(c.waitForLeader(1).Config.Network.Self()) - 1
 	c.nodes[1-index].takeLeadership(c.nodes[index])
 }
 
@@ -59,7 +60,7 @@ func TestOutbox_deliversEachEventOnceAcrossFailuresAndTerms(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1, 2})
 	var isRepaired, wasRefused atomic.Bool
-	c.stepHook = func(kind stepKind, entry []byte) (runsStep bool, fault error) {
+	c.stepHook = func(kind kernel.StepKind, entry []byte) (runsStep bool, fault error) {
 		runsStep, fault = refuseProposals("AppendEvents")(kind, entry)
 		if runsStep || isRepaired.Load() {
 			return true, nil
@@ -76,11 +77,11 @@ func TestOutbox_deliversEachEventOnceAcrossFailuresAndTerms(t *testing.T) {
 	tip = second.pushCommit(target, tip)
 	l := first.takeLeadership(second)
 	first.pushCommit(target, tip)
-	waitUntil(t, func() bool { return l.shard.outbox.Load().leader.term == l.term })
-	current := l.shard.outbox.Load()
-	current.mutex.Lock()
-	deliveredCount := len(current.deliveredIndexes)
-	current.mutex.Unlock()
+	waitUntil(t, func() bool { return l.asFeed().State.Outbox.Load().Leader.Term == l.Term })
+	current := l.asFeed().State.Outbox.Load()
+	current.Mutex.Lock()
+	deliveredCount := len(current.DeliveredIndexes)
+	current.Mutex.Unlock()
 	require.Zero(t, deliveredCount)
 
 	isRepaired.Store(true)

@@ -11,6 +11,9 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/fork"
+	"gitfleet/internal/shard/owner/kernel"
+	"gitfleet/internal/shard/owner/recovery"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
@@ -46,7 +49,7 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 			return getCallCode(n, shardapi.CollectGarbage, &shardapi.CollectCall{Target: target})
 		},
 		"ancestor": func() status.Code {
-			return getCallCode(n, describeAncestorMethod, &pinCall{Key: catalog.PinKey{Parent: model.NewRepoID(1)}})
+			return getCallCode(n, fork.DescribeAncestorMethod, &fork.PinCall{Key: catalog.PinKey{Parent: model.NewRepoID(1)}})
 		},
 		"placement": func() status.Code { return getCallCode(n, shardapi.GetPlacement, &target) },
 		"advertise": func() status.Code { return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target}) },
@@ -86,16 +89,22 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 		"revoke": func() status.Code {
 			return getCallCode(n, shardapi.RevokeToken, &shardapi.RevokeCall{Shard: 1, Token: model.NewTokenID(1)})
 		},
-		"check fork":   func() status.Code { return getCallCode(n, checkForkMethod, &checkForkCall{Fork: model.NewRepoID(1)}) },
-		"recovery":     func() status.Code { return getCallCode(n, getRecoveryMethod, &shardCall{Shard: 1}) },
-		"revocations":  func() status.Code { return getCallCode(n, listRevocationsMethod, &revocationsCall{Shard: 1}) },
-		"claim pins":   func() status.Code { return getCallCode(n, claimPinsMethod, &claimPinsCall{Shard: 1, Recovered: 2}) },
-		"restore pins": func() status.Code { return getCallCode(n, rebuildPinsMethod, &rebuildPinsCall{Shard: 1}) },
+		"check fork": func() status.Code {
+			return getCallCode(n, fork.CheckForkMethod, &fork.CheckForkCall{Fork: model.NewRepoID(1)})
+		},
+		"recovery": func() status.Code { return getCallCode(n, kernel.GetRecoveryMethod, &kernel.ShardCall{Shard: 1}) },
+		"revocations": func() status.Code {
+			return getCallCode(n, recovery.ListRevocationsMethod, &recovery.RevocationsCall{Shard: 1})
+		},
+		"claim pins": func() status.Code {
+			return getCallCode(n, recovery.ClaimPinsMethod, &recovery.ClaimPinsCall{Shard: 1, Recovered: 2})
+		},
+		"restore pins": func() status.Code { return getCallCode(n, fork.RebuildPinsMethod, &fork.RebuildPinsCall{Shard: 1}) },
 		"read forks": func() status.Code {
-			return getCallCode(n, readForksMethod, &readForksCall{Forks: []model.RepoID{target.ID}})
+			return getCallCode(n, fork.ReadForksMethod, &fork.ReadForksCall{Forks: []model.RepoID{target.ID}})
 		},
 		"content": func() status.Code {
-			_, err := n.router.RequestContent(ctx, absent, "/log", nil)
+			_, err := n.Router.RequestContent(ctx, absent, "/log", nil)
 			return status.GetCode(err)
 		},
 	} {
@@ -105,7 +114,7 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 	}
 	_, err := n.ExportRetainedLayer(t.Context(), model.LayerID{Repo: target.ID, Seq: 9}, new(layer.Layer))
 	assert.Equal(t, status.Unavailable, status.GetCode(err), "a later leader may have that version")
-	waitUntil(t, l.hasTermEnded)
+	waitUntil(t, l.HasTermEnded)
 	cancel()
 	calls.Wait()
 }
@@ -121,8 +130,8 @@ func TestOwner_usesNothingOfAnEarlierTerm(t *testing.T) {
 	first.takeLeadership(second)
 
 	require.Equal(t, tip, first.readTip(target))
-	require.Empty(t, first.recentPushes.listPushes(first.getState(target)))
-	_, err := formerLeader.propose(&catalog.Command{Delete: &target.ID})
+	require.Empty(t, first.read.RecentPushes.ListPushes(first.getState(target)))
+	_, err := formerLeader.Propose(&catalog.Command{Delete: &target.ID})
 	require.Equal(t, status.NotLeader, status.GetCode(err))
 }
 
@@ -132,7 +141,7 @@ func TestOwner_checksIdentityAndRevocationInEveryRequest(t *testing.T) {
 	target, revoked := n.createTarget("a/b"), model.NewTokenID(1)
 	requireCall(n, shardapi.RevokeToken, &shardapi.RevokeCall{Shard: 1, Token: revoked})
 	l, pending := n.waitForLeader(1), model.NewRepoID(1)
-	l.shard.activeForks.Store(pending, nil)
+	l.asFork().State.ActiveForks.Store(pending, nil)
 	requireCommand(t, l, catalog.Command{Create: &model.Repository{State: model.RepoState{ID: pending}, Name: "a/pending", Phase: model.PendingFork}})
 	for _, testCase := range []struct {
 		target   shardapi.Target

@@ -24,7 +24,7 @@ func TestReleaseAncestors_keepsAPinOnEveryLayerThatAForkReads(t *testing.T) {
 	requireCommand(t, ancestors, catalog.Command{Delete: &parent.Repo})
 	for _, id := range []model.RepoID{independent, reader} {
 		getFork := func(c *catalog.Catalog) *model.Repository { return c.GetRepository(id) }
-		require.NoError(t, forks.reviewLineage(queryCatalog(t, forks, getFork)))
+		require.NoError(t, forks.asGC().ReviewLineage(queryCatalog(t, forks, getFork)))
 		require.Equal(t, id == independent, queryCatalog(t, forks, getFork).IsLineageFrozen)
 	}
 	listPinnedSeqs := func(ancestor, fork model.RepoID) []uint64 {

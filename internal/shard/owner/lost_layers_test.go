@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/layercache"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/recovery"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
@@ -27,15 +28,15 @@ func TestLostLayers_affectOnlyTheForksThatInheritThem(t *testing.T) {
 	}
 	healthy, damaged := addFork(retained), addFork(dropped)
 	cause := status.Errorf(status.SnapshotLost, "a layer no longer exists")
-	require.Equal(t, status.Unavailable, status.GetCode(forks.shard.classifyLostSnapshot(t.Context(), healthy, cause)))
-	require.Equal(t, status.Conflict, status.GetCode(forks.shard.classifyLostSnapshot(t.Context(), damaged, cause)))
+	require.Equal(t, status.Unavailable, status.GetCode(forks.ClassifyLostSnapshot(t.Context(), healthy, cause)))
+	require.Equal(t, status.Conflict, status.GetCode(forks.ClassifyLostSnapshot(t.Context(), damaged, cause)))
 
-	_, err := forks.claimPins(t.Context(), &claimPinsCall{Shard: forks.shard.id, Recovered: ancestors.shard.id})
+	_, err := forks.asRecovery().ClaimPins(t.Context(), &recovery.ClaimPinsCall{Shard: forks.ShardID, Recovered: ancestors.ShardID})
 	require.NoError(t, err)
 	for id, expected := range map[model.RepoID]status.Code{healthy: "", damaged: status.Conflict} {
 		fork := queryCatalog(t, forks, func(c *catalog.Catalog) *model.Repository { return c.GetRepository(id) })
 		require.Equal(t, expected, status.GetCode(catalog.CheckWritable(fork)))
-		_, err := forks.commitPins(t.Context(), &catalog.AddPins{Parent: id, Forks: []model.RepoID{model.NewRepoID(forks.shard.id)}})
+		_, err := forks.asFork().CommitPins(t.Context(), &catalog.AddPins{Parent: id, Forks: []model.RepoID{model.NewRepoID(forks.ShardID)}})
 		require.Equal(t, expected, status.GetCode(err))
 	}
 }
@@ -50,14 +51,14 @@ func TestCommitPush_refusesAnUnmarkedForkOfADroppedVersion(t *testing.T) {
 	}
 	for _, n := range []*testNode{ancestorNode, forkNode} {
 		t.Cleanup(layercache.Serve(layercache.Config{
-			Network: n.network, Directory: c, Workers: n.config.Workers, WorkerMux: n.workerMux, Chunks: n.config.Chunks, ExportLayer: exportCachedLayer,
+			Network: n.network, Directory: c, Workers: n.Config.Workers, WorkerMux: n.workerMux, Chunks: n.Config.Chunks, ExportLayer: exportCachedLayer,
 		}))
 	}
 	ancestors, forks := ancestorNode.waitForLeader(1), forkNode.waitForLeader(2)
 	pushToNewFork := func(inherited model.LayerID) status.Code {
 		state := model.RepoState{Format: object.SHA1, Lineage: model.Lineage{Ancestors: []model.LayerID{inherited}}}
 		id := addRecord(t, forks, model.Repository{ParentID: inherited.Repo, State: state})
-		_, err := forks.commitPush(t.Context(), newPushCall(shardapi.Target{Name: "a/" + id.String()}, object.ID{}, 0))
+		_, err := forks.asPush().CommitPush(t.Context(), newPushCall(shardapi.Target{Name: "a/" + id.String()}, object.ID{}, 0))
 		return status.GetCode(err)
 	}
 	retained := addEmptyEffect(t, ancestors, addRecord(t, ancestors, model.Repository{}), 1)
@@ -77,7 +78,7 @@ func TestCommitPush_refusesAnUnmarkedForkOfADroppedVersion(t *testing.T) {
 
 	// The layer has been checked in this epoch, so a push needs no leader of its shard until the next one.
 	ancestorNode.network.SetFault("the node is faulty")
-	time.Sleep(epochLeaseDuration) // Cluster version 4 would have to ask that leader again.
+	time.Sleep(recovery.EpochLeaseDuration) // Cluster version 4 would have to ask that leader again.
 	require.Empty(t, pushToNewFork(retained))
 	c.shardEpoch.Add(1)
 	require.Equal(t, status.Unavailable, pushToNewFork(retained))
@@ -87,7 +88,7 @@ func TestFindLayer_confirmsOnlyAVersionThatAReplicaOfTheEpochRetains(t *testing.
 	t.Parallel()
 	ancestors, _ := startTwoShards(t)
 	isFound := func(layerID model.LayerID, minEpoch model.RecoveryEpoch) bool {
-		_, err := ancestors.service.findLayer(t.Context(), &findLayerCall{Layer: layerID, MinEpoch: minEpoch})
+		_, err := ancestors.service.recovery.FindLayer(t.Context(), &recovery.FindLayerCall{Layer: layerID, MinEpoch: minEpoch})
 		return err == nil
 	}
 	original := addEmptyEffect(t, ancestors, addRecord(t, ancestors, model.Repository{}), 1)

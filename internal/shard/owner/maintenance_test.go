@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/fork"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/filestore"
@@ -37,14 +38,14 @@ func waitUntil(t *testing.T, condition func() bool) {
 }
 
 // startLeader returns the only replica of shard 1. handleUnpin stands for all other shards.
-func startLeader(t *testing.T, handleUnpin func(context.Context, *pinCall) (*actorapi.Empty, error)) leader {
+func startLeader(t *testing.T, handleUnpin func(context.Context, *fork.PinCall) (*actorapi.Empty, error)) leader {
 	return startLeaderInDirectory(t, t.TempDir(), handleUnpin)
 }
 
-func startLeaderInDirectory(t *testing.T, directory string, handleUnpin func(context.Context, *pinCall) (*actorapi.Empty, error)) (l leader) {
+func startLeaderInDirectory(t *testing.T, directory string, handleUnpin func(context.Context, *fork.PinCall) (*actorapi.Empty, error)) (l leader) {
 	cluster := &transporttest.Cluster{Replicas: []model.NodeID{1}}
 	network := cluster.StartNetwork(t, 1)
-	unpinMethod.Handle(network.Mux(), handleUnpin)
+	fork.UnpinMethod.Handle(network.Mux(), handleUnpin)
 	extents, err := filestore.Open(filepath.Join(directory, "blobs"), network, cluster)
 	require.NoError(t, err)
 	t.Cleanup(extents.Close)
@@ -64,7 +65,7 @@ func startLeaderInDirectory(t *testing.T, directory string, handleUnpin func(con
 	require.NoError(t, host.Start())
 	require.NoError(t, host.Bootstrap(1, cluster.Replicas))
 	waitUntil(t, func() bool {
-		l, err = s.findLeader(func(int) model.ShardID { return 1 })
+		l, err = s.findLeader(1)
 		return err == nil
 	})
 	return l
@@ -73,9 +74,9 @@ func startLeaderInDirectory(t *testing.T, directory string, handleUnpin func(con
 // addDeletedFork commits the creation and deletion of a fork of a repository in parentShard.
 func addDeletedFork(l leader, id model.RepoID, parentShard model.ShardID) error {
 	fork := &model.Repository{State: model.RepoState{ID: id}, Name: fmt.Sprintf("forks/%s", id), ParentID: model.NewRepoID(parentShard)}
-	_, err := l.propose(&catalog.Command{Create: fork})
+	_, err := l.Propose(&catalog.Command{Create: fork})
 	if err == nil {
-		_, err = l.propose(&catalog.Command{Delete: &id})
+		_, err = l.Propose(&catalog.Command{Delete: &id})
 	}
 	return err
 }
@@ -83,14 +84,14 @@ func addDeletedFork(l leader, id model.RepoID, parentShard model.ShardID) error 
 func waitForCatalog(t *testing.T, l leader, condition func(*catalog.Catalog) bool) {
 	t.Helper()
 	waitUntil(t, func() bool {
-		isMet, _ := replica.QueryCatalog(l.replica, condition)
+		isMet, _ := replica.QueryCatalog(l.Replica, condition)
 		return isMet
 	})
 }
 
 func TestExpiry_proceedsWhileParentShardDoesNotAnswer(t *testing.T) {
 	unpinStarted := wait.NewSignal()
-	l := startLeader(t, func(ctx context.Context, _ *pinCall) (*actorapi.Empty, error) {
+	l := startLeader(t, func(ctx context.Context, _ *fork.PinCall) (*actorapi.Empty, error) {
 		unpinStarted.Notify()
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -99,21 +100,21 @@ func TestExpiry_proceedsWhileParentShardDoesNotAnswer(t *testing.T) {
 	<-unpinStarted
 
 	expiring := &model.Repository{State: model.RepoState{ID: model.NewRepoID(1)}, Name: "a/expiring", ExpiresAt: time.Now().UnixMilli()}
-	_, err := l.propose(&catalog.Command{Create: expiring})
+	_, err := l.Propose(&catalog.Command{Create: expiring})
 	require.NoError(t, err)
 	waitForCatalog(t, l, func(c *catalog.Catalog) bool { return c.FindRepository(expiring.Name) == nil })
 }
 
 func TestMaintenance_collectsForkBehindFullBatchOfFailures(t *testing.T) {
 	const failingShard, workingShard = 2, 3
-	l := startLeader(t, func(_ context.Context, call *pinCall) (*actorapi.Empty, error) {
+	l := startLeader(t, func(_ context.Context, call *fork.PinCall) (*actorapi.Empty, error) {
 		if call.Key.Parent.Shard() == failingShard {
 			return nil, status.Errorf(status.Overloaded, "the shard refuses every call")
 		}
 		return nil, nil
 	})
 	var proposals errgroup.Group
-	for range finalizeBatchSize {
+	for range fork.FinalizeBatchSize {
 		proposals.Go(func() error { return addDeletedFork(l, model.NewRepoID(1), failingShard) })
 	}
 	require.NoError(t, proposals.Wait())

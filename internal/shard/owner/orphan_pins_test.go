@@ -23,10 +23,10 @@ func TestPinLayers_leavesNoPinOfAReleasedFork(t *testing.T) {
 			requireCommand(t, forks, catalog.Command{Delete: &fork})
 		}
 		if state == "finalized" {
-			_, err := forks.propose(&catalog.Command{Purge: &fork})
+			_, err := forks.Propose(&catalog.Command{Purge: &fork})
 			require.Nil(t, getRecord(t, forks, fork), "the purge returned %v", err) // Maintenance may have preceded it.
 		}
-		isPinned, err := forks.pinLayers([]catalog.PinClaim{{Key: catalog.PinKey{Parent: root.Repo, Fork: fork}, Seq: root.Seq, IsDirect: true}})
+		isPinned, err := forks.asFork().PinLayers([]catalog.PinClaim{{Key: catalog.PinKey{Parent: root.Repo, Fork: fork}, Seq: root.Seq, IsDirect: true}})
 		require.NoError(t, err, state)
 		require.Equal(t, expectedSeqs, listSeqsOfPin(t, ancestors, root.Repo, fork), state)
 		require.Equal(t, expectedSeqs != nil, isPinned, state)

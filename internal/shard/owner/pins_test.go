@@ -10,6 +10,8 @@ import (
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/fork"
+	"gitfleet/internal/shard/owner/recovery"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
@@ -19,9 +21,9 @@ import (
 
 // addRecord commits a repository in the shard of l, without a pin on its parent.
 func addRecord(t *testing.T, l leader, record model.Repository) model.RepoID {
-	id := model.NewRepoID(l.shard.id)
+	id := model.NewRepoID(l.ShardID)
 	record.State.ID, record.Name = id, "a/"+id.String()
-	l.shard.activeForks.Store(id, nil)
+	l.asFork().State.ActiveForks.Store(id, nil)
 	requireCommand(t, l, catalog.Command{Create: &record})
 	return id
 }
@@ -57,8 +59,8 @@ func TestReconcilePins_releasesOnlyPinsThatNoForkCanNeed(t *testing.T) {
 	state := model.RepoState{Lineage: model.Lineage{Ancestors: []model.LayerID{addEmptyEffect(t, forks, deleted, 1)}}}
 	addPins(t, forks, deleted, addRecord(t, forks, model.Repository{ParentID: deleted, State: state}))
 	requireCommand(t, forks, catalog.Command{Delete: &deleted})
-	require.NoError(t, forks.finalizeRepositories())
-	require.NoError(t, parents.reconcilePins(new(catalog.PinKey)))
+	require.NoError(t, forks.asFork().FinalizeRepositories())
+	require.NoError(t, parents.asFork().ReconcilePins(new(catalog.PinKey)))
 	require.ElementsMatch(t, []model.RepoID{live, pending, deleted}, listPinningForks(t, parents))
 
 	// A forced recovery may have dropped a fork whose own forks are alive.
@@ -68,8 +70,8 @@ func TestReconcilePins_releasesOnlyPinsThatNoForkCanNeed(t *testing.T) {
 	addEmptyEffect(t, parents, parent, 1) // This adds a recovery pin.
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	parents.ctx = ctx
-	require.Error(t, parents.reconcilePins(new(catalog.PinKey)))
+	parents.Context = ctx
+	require.Error(t, parents.asFork().ReconcilePins(new(catalog.PinKey)))
 	require.Len(t, listPinningForks(t, parents), 5)
 }
 
@@ -104,22 +106,22 @@ func TestRecovery_restoresEveryPageOfPinsAndRevocations(t *testing.T) {
 	parent := addRecord(t, recovered, model.Repository{})
 	state := model.RepoState{Lineage: model.Lineage{Ancestors: []model.LayerID{addEmptyEffect(t, recovered, parent, 1)}}}
 	var forks []model.RepoID
-	for range 2*claimPageSize + 1 {
+	for range 2*fork.ClaimPageSize + 1 {
 		forks = append(forks, addRecord(t, intact, model.Repository{ParentID: parent, State: state}))
 	}
 	// The recovery has dropped the parent of this fork, so it has to pin its ancestor itself.
 	forks = append(forks, addRecord(t, intact, model.Repository{ParentID: model.NewRepoID(1), State: state}))
 	var tokens []model.TokenID
-	for range 2*revocationPageSize + 1 {
+	for range 2*recovery.RevocationPageSize + 1 {
 		tokens = append(tokens, model.NewTokenID(model.SystemShard))
 		requireCommand(t, intact, catalog.Command{Revoke: &catalog.Revocation{Token: tokens[len(tokens)-1]}})
 	}
 
 	requireCommand(t, recovered, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1}})
 	requireCommand(t, recovered, catalog.Command{Delete: &parent})
-	_, err := recovered.readRepository(t.Context(), &shardapi.Target{Name: "a/b", TokenID: tokens[0]})
+	_, err := recovered.ReadRepository(t.Context(), &shardapi.Target{Name: "a/b", TokenID: tokens[0]})
 	require.Contains(t, []status.Code{status.Unavailable, status.Unauthenticated}, status.GetCode(err))
-	recovered.shard.recoverySignal.Notify()
+	recovered.RecoverySignal.Notify()
 	waitForCatalog(t, recovered, func(c *catalog.Catalog) bool { return c.GetPinRebuild().Phase == catalog.Recovered })
 
 	require.Len(t, listPinningForks(t, recovered), len(forks))
@@ -133,7 +135,7 @@ func TestRecovery_keepsItsPinsWhileAnotherShardMayClaimOne(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for name, prepare := range map[string]func(t *testing.T, other leader){
-		"unavailable": func(_ *testing.T, other leader) { other.service.config.Network.SetFault("the node is faulty") },
+		"unavailable": func(_ *testing.T, other leader) { other.Config.Network.SetFault("the node is faulty") },
 		"creating a fork": func(t *testing.T, other leader) {
 			addRecord(t, other, model.Repository{ParentID: model.NewRepoID(1), Phase: model.PendingFork})
 		},
@@ -147,7 +149,7 @@ func TestRecovery_keepsItsPinsWhileAnotherShardMayClaimOne(t *testing.T) {
 			recovered, other := startTwoShards(t)
 			prepare(t, other)
 			requireCommand(t, recovered, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1, Phase: catalog.RebuildingPins}})
-			recovered.shard.recoverySignal.Notify()
+			recovered.RecoverySignal.Notify()
 			time.Sleep(500 * time.Millisecond) // A slow machine can only hide an early release.
 			require.True(t, queryCatalog(t, recovered, (*catalog.Catalog).GetPinRebuild).MayLackPins())
 		})
@@ -160,15 +162,15 @@ func TestRecovery_beginsBeforeTheFirstRequestOfItsEpoch(t *testing.T) {
 	n := startSingleOwner(t)
 	require.NoError(t, n.host.Recreate(1, []model.NodeID{1}, 0))
 	l := n.waitForLeader(1)
-	require.NotZero(t, model.GetRecoveryEpoch(l.term))
-	require.Equal(t, model.GetRecoveryEpoch(l.term), queryCatalog(t, l, (*catalog.Catalog).GetPinRebuild).Epoch)
+	require.NotZero(t, model.GetRecoveryEpoch(l.Term))
+	require.Equal(t, model.GetRecoveryEpoch(l.Term), queryCatalog(t, l, (*catalog.Catalog).GetPinRebuild).Epoch)
 }
 
 func TestRecovery_repeatsAStepThatFailed(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	callCount := 0
-	require.NoError(t, startSingleOwner(t).waitForLeader(1).repeatUntilComplete(t.Context(), func() (bool, error) {
+	require.NoError(t, startSingleOwner(t).waitForLeader(1).asRecovery().RepeatUntilComplete(t.Context(), func() (bool, error) {
 		callCount++
 		if callCount == 1 {
 			return true, status.Errorf(status.Unavailable, "the other shard is unavailable")

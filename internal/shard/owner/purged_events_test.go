@@ -7,6 +7,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/feed"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
@@ -35,13 +36,13 @@ func TestReadEvents_findsTheEventsOfAPurgedRepositoryInABusyNamespaceFeed(t *tes
 		}})
 	}
 	requireCommand(t, l, catalog.Command{Delete: &id})
-	outbox := queryCatalog(t, l, func(c *catalog.Catalog) []*catalog.OutboxEvent { return c.ListOutbox(0, outboxPageSize) })
+	outbox := queryCatalog(t, l, func(c *catalog.Catalog) []*catalog.OutboxEvent { return c.ListOutbox(0, feed.OutboxPageSize) })
 	for _, event := range outbox {
 		requireCommand(t, l, catalog.Command{AppendEvents: []*catalog.OutboxEvent{event}})
 		requireCommand(t, l, catalog.Command{TrimOutbox: []uint64{event.Origin.Index}})
 	}
 	var otherEvents []*catalog.OutboxEvent
-	for index := range uint64(5 * initialFeedSuffixLength) {
+	for index := range uint64(5 * feed.InitialFeedSuffixLength) {
 		event := model.FeedEvent{Repo: model.NewRepoID(2), Name: "a/other", Data: encodeRefEvent(t, 1)}
 		otherEvents = append(otherEvents, &catalog.OutboxEvent{Origin: catalog.Origin{Index: index + 1}, Event: event})
 	}
@@ -65,12 +66,12 @@ func TestReadEvents_findsTheEventsOfAPurgedRepositoryInABusyNamespaceFeed(t *tes
 
 func TestEventCollector_skipsDroppedEventsAndStopsAtAGap(t *testing.T) {
 	id := model.NewRepoID(1)
-	collector := eventCollector{search: shardapi.EventSearch{Repo: id, AfterSeq: 1, Epochs: model.EpochStarts{{Epoch: 7, Seq: 3}}}}
+	collector := feed.EventCollector{Search: shardapi.EventSearch{Repo: id, AfterSeq: 1, Epochs: model.EpochStarts{{Epoch: 7, Seq: 3}}}}
 	for _, event := range []struct {
 		seq, eventlessCount uint64
 		epoch               model.RecoveryEpoch
 	}{{seq: 1}, {seq: 2}, {seq: 3}, {seq: 4, epoch: 7, eventlessCount: 1}, {seq: 6, epoch: 7}} {
-		require.NoError(t, collector.visitEvent(&model.FeedEvent{Repo: id, Data: encodeRefEvent(t, event.seq), Epoch: event.epoch, EventlessCount: event.eventlessCount}))
+		require.NoError(t, collector.VisitEvent(&model.FeedEvent{Repo: id, Data: encodeRefEvent(t, event.seq), Epoch: event.epoch, EventlessCount: event.eventlessCount}))
 	}
-	require.Equal(t, []uint64{2, 4}, listEventSeqs(collector.events))
+	require.Equal(t, []uint64{2, 4}, listEventSeqs(collector.Events))
 }

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/owner/push"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
@@ -38,19 +39,19 @@ func TestPush_copyIsNeitherAppliedAgainNorReportedAsRejected(t *testing.T) {
 	}
 }
 
-func newBatch(requests ...shardapi.PushRequest) (batch []*queuedWrite) {
+func newBatch(requests ...shardapi.PushRequest) (batch []*push.QueuedWrite) {
 	for _, request := range requests {
 		call := &shardapi.PushCall{Attempt: newAttempt(), Request: request}
-		batch = append(batch, &queuedWrite{call: call, mutation: actorapi.Mutation{Updates: request.Updates, Pack: request.Pack, Pusher: &model.Pusher{Token: request.Target.TokenID}}})
+		batch = append(batch, &push.QueuedWrite{Call: call, Mutation: actorapi.Mutation{Updates: request.Updates, Pack: request.Pack, Pusher: &model.Pusher{Token: request.Target.TokenID}}})
 	}
 	return batch
 }
 
 // runWrites decides writes in the batches that the queue would form.
-func (l leader) runWrites(id model.RepoID, writes []*queuedWrite) {
+func (l leader) runWrites(id model.RepoID, writes []*push.QueuedWrite) {
 	for len(writes) > 0 {
-		count := countBatchWrites(writes)
-		l.shard.runBatch(id, writes[:count])
+		count := push.CountBatchWrites(writes)
+		l.asPush().State.RunBatch(id, writes[:count])
 		writes = writes[count:]
 	}
 }
@@ -68,20 +69,20 @@ func TestPush_copyInTheBatchOfItsOriginalIsNotApplied(t *testing.T) {
 		reversal := shardapi.PushRequest{Target: target, Updates: []model.RefUpdate{{Name: update.Name, Old: update.New, New: base}}}
 		batch := newBatch(original, reversal, original)
 		n.waitForLeader(1).runWrites(target.ID, batch)
-		require.Empty(t, batch[0].response.Result)
-		require.Empty(t, batch[1].response.Result)
-		require.Contains(t, string(batch[2].response.Result), protocol.PossibleCopyReason)
+		require.Empty(t, batch[0].Response.Result)
+		require.Empty(t, batch[1].Response.Result)
+		require.Contains(t, string(batch[2].Response.Result), protocol.PossibleCopyReason)
 		require.Equal(t, base, n.readTip(target))
 	}
 }
 
 func TestPush_isNotAppliedIfTheSearchForItsOriginalFails(t *testing.T) {
 	t.Parallel()
-	write := &queuedWrite{call: newPushCall(shardapi.Target{}, object.ID{}, 0)}
-	write.call.Request.FollowsAdvertisement = true
+	write := &push.QueuedWrite{Call: newPushCall(shardapi.Target{}, object.ID{}, 0)}
+	write.Call.Request.FollowsAdvertisement = true
 	withoutEvents := &model.Repository{State: model.RepoState{ID: model.NewRepoID(1), Seq: 2, FirstRewindSeq: 1}}
-	require.Empty(t, startSingleOwner(t).waitForLeader(1).dropCopies(withoutEvents, []*queuedWrite{write}))
-	require.Error(t, write.err)
+	require.Empty(t, startSingleOwner(t).waitForLeader(1).asPush().DropCopies(withoutEvents, []*push.QueuedWrite{write}))
+	require.Error(t, write.Err)
 }
 
 func TestPush_copyOfAnyAtomicPushIsRecognizedAfterAFetchByItsToken(t *testing.T) {
@@ -182,5 +183,5 @@ func TestPush_copyIsNotAppliedInTheBatchOfTheFirstRewind(t *testing.T) {
 	writes := newBatch(shardapi.PushRequest{Target: p.target, Updates: invertUpdates(original.Updates)}, original)
 	n.waitForLeader(1).runWrites(p.target.ID, writes)
 	require.Equal(t, base, n.readTip(p.target))
-	require.Contains(t, string(writes[1].response.Result), protocol.PossibleCopyReason)
+	require.Contains(t, string(writes[1].Response.Result), protocol.PossibleCopyReason)
 }

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/pushdedup"
 	"gitfleet/internal/support/prerequisite"
 )
@@ -32,13 +33,13 @@ func TestPush_recordsOfARepositoryTokenAreLimited(t *testing.T) {
 
 	// These commands fill the limit.
 	step := model.PushStep{Name: p.target.Name, Token: p.target.TokenID, Repo: state.ID, Key: pushdedup.IdentityKeyStart, IsRejected: true}
-	for remainingCount := minIdempotencyLimitBytes/rowBytes - 2; remainingCount > 0; remainingCount -= 1024 {
+	for remainingCount := kernel.MinIdempotencyLimitBytes/rowBytes - 2; remainingCount > 0; remainingCount -= 1024 {
 		command := new(catalog.Command)
 		for index := range int(min(remainingCount, 1024)) {
 			step.Key++
 			command.PushSteps, command.PushRecords = append(command.PushSteps, step), append(command.PushRecords, index)
 		}
-		_, err := l.propose(command)
+		_, err := l.Propose(command)
 		require.NoError(t, err)
 	}
 	requireCommand(t, l, catalog.Command{Update: &catalog.Update{Repo: state.ID, Settings: model.RepoSettings{MaxBytes: new(int64(1 << 20))}}})
@@ -50,7 +51,7 @@ func TestPush_recordsOfARepositoryTokenAreLimited(t *testing.T) {
 		admin.requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: landing.Updates[0].New, New: tip})
 		p.requireCopy(landing)
 	}
-	require.EqualValues(t, minIdempotencyLimitBytes+2*rowBytes, getUsage())
+	require.EqualValues(t, kernel.MinIdempotencyLimitBytes+2*rowBytes, getUsage())
 
 	p.requireCommand(newTagUpdates("", 1, tip)...)
 	other := p.withNewToken()

@@ -7,6 +7,7 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/push"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -17,7 +18,7 @@ func TestOwner_neverAdvertisesTheRefsOfAFailedProposal(t *testing.T) {
 	tip := n.pushCommit(target, object.ID{})
 	call := newPushCall(target, tip, 0)
 	requireCommand(t, l, catalog.Command{Resolve: &call.Attempt}) // This aborts the attempt.
-	write := &queuedWrite{call: call, mutation: actorapi.Mutation{Updates: call.Request.Updates, Pack: call.Request.Pack}}
-	require.Error(t, l.commitBatch(target.ID, []*queuedWrite{write}))
+	write := &push.QueuedWrite{Call: call, Mutation: actorapi.Mutation{Updates: call.Request.Updates, Pack: call.Request.Pack}}
+	require.Error(t, l.asPush().CommitBatch(target.ID, []*push.QueuedWrite{write}))
 	require.Equal(t, tip, n.readTip(target))
 }

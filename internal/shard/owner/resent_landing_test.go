@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
@@ -45,7 +46,7 @@ func TestPush_copyOfALandingWithoutAnEventKeepsARewind(t *testing.T) {
 			request := p.beginCommand(true, model.RefUpdate{Name: "refs/land/main", New: tip})
 			require.NotContains(t, p.sendPush(request), protocol.PossibleCopyReason)
 			if test.losesHistory {
-				n.histories.InvalidateAll()
+				n.push.Histories.InvalidateAll()
 			}
 			admin.requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: tip, New: base})
 			result := p.sendPush(request)
@@ -98,7 +99,7 @@ func TestPush_landingWithoutAnEventIsRecognizedByTheNextOwner(t *testing.T) {
 			owner, follower = follower, owner
 			admin.node, p.node = owner, owner
 			if losesHistory {
-				owner.histories.InvalidateAll()
+				owner.push.Histories.InvalidateAll()
 			}
 			admin.requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: tip, New: base})
 			for _, transmission := range []shardapi.PushRequest{request, resend(request)} {
@@ -123,7 +124,7 @@ func TestPush_landingWithoutAnEventIsNotAnsweredWithoutItsRow(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1})
 	var failsRows atomic.Bool
-	c.stepHook = func(_ stepKind, entry []byte) (runsStep bool, fault error) {
+	c.stepHook = func(_ kernel.StepKind, entry []byte) (runsStep bool, fault error) {
 		if command, err := catalog.DecodeCommand(entry); err == nil && len(command.PushRecords) > 0 && failsRows.Load() {
 			return false, status.Errorf(status.OutcomeUnknown, "injected failure of a proposal")
 		}
@@ -136,7 +137,7 @@ func TestPush_landingWithoutAnEventIsNotAnsweredWithoutItsRow(t *testing.T) {
 	for _, request := range []shardapi.PushRequest{p.newLanding(base), p.beginCommand(true, model.RefUpdate{Name: "refs/land/main", New: tip})} {
 		request.Target = p.target
 		failsRows.Store(true)
-		_, err := l.commitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
+		_, err := l.asPush().CommitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
 		require.Equal(t, status.Unavailable, status.GetCode(err))
 		failsRows.Store(false)
 		require.NotContains(t, p.sendPush(request), protocol.PossibleCopyReason)
@@ -147,7 +148,7 @@ func TestPush_conflictIsReportedAgainAfterItsRecordFails(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1})
 	var failsRows, commitsRows atomic.Bool
-	c.stepHook = func(_ stepKind, entry []byte) (runsStep bool, fault error) {
+	c.stepHook = func(_ kernel.StepKind, entry []byte) (runsStep bool, fault error) {
 		if command, err := catalog.DecodeCommand(entry); err == nil && len(command.PushRecords) > 0 && failsRows.Swap(false) {
 			return commitsRows.Load(), status.Errorf(status.OutcomeUnknown, "injected failure of a proposal")
 		}
@@ -165,7 +166,7 @@ func TestPush_conflictIsReportedAgainAfterItsRecordFails(t *testing.T) {
 		call.Request.Target, call.Request.Pack = p.target, commit.Pack
 		commitsRows.Store(isCommitted)
 		failsRows.Store(true)
-		_, err := l.commitPush(t.Context(), call)
+		_, err := l.asPush().CommitPush(t.Context(), call)
 		require.Equal(t, status.Unavailable, status.GetCode(err))
 		require.Contains(t, p.sendPush(call.Request), "conflict")
 		require.Equal(t, tip, n.readTip(p.target))
@@ -184,11 +185,11 @@ func TestPush_repeatedCallOfALandingAboveTheQuotaIsRefusedByTheNextOwner(t *test
 	commit := newPushCall(p.target, base, 0).Request
 	request := p.beginCommand(true, model.RefUpdate{Name: "refs/land/main", New: commit.Updates[0].New})
 	request.Target, request.Pack = p.target, commit.Pack
-	_, err := owner.waitForLeader(1).commitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
+	_, err := owner.waitForLeader(1).asPush().CommitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
 	require.Equal(t, status.LimitExceeded, status.GetCode(err))
 
 	follower.takeLeadership(owner)
-	_, err = follower.waitForLeader(1).commitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
+	_, err = follower.waitForLeader(1).asPush().CommitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: request})
 	require.Equal(t, base, follower.readTip(p.target))
 	require.Equal(t, status.LimitExceeded, status.GetCode(err))
 }

@@ -54,7 +54,7 @@ func (p gitPusher) requireCopy(request shardapi.PushRequest) {
 	}
 	// A compaction also advances the sequence number, but updates no ref.
 	repository := requireCall(p.node, shardapi.Get, &p.target)
-	state := p.node.waitForLeader(repository.State.ID.Shard()).newDedupState(p.node.t.Context(), repository, p.target.TokenID)
+	state := p.node.waitForLeader(repository.State.ID.Shard()).asPush().NewDedupState(p.node.t.Context(), repository, p.target.TokenID)
 	for seq < state.Seq {
 		events, lastSeq, err := state.ReadEvents(seq, state.Seq)
 		require.NoError(p.node.t, err)
@@ -314,10 +314,10 @@ func TestPush_copyKeepsItsAnswerIfItsBatchExceedsTheQuota(t *testing.T) {
 	excessive.Idempotency = &model.Idempotency{Key: [16]byte{2}}
 	batch := newBatch(call.Request, excessive, excessive)
 	l.runWrites(id, batch)
-	require.NoError(t, batch[0].err)
-	require.Contains(t, string(batch[0].response.Result), protocol.PossibleCopyReason)
+	require.NoError(t, batch[0].Err)
+	require.Contains(t, string(batch[0].Response.Result), protocol.PossibleCopyReason)
 	for _, write := range batch[1:] {
-		require.Equal(t, status.LimitExceeded, status.GetCode(write.err))
+		require.Equal(t, status.LimitExceeded, status.GetCode(write.Err))
 	}
 }
 
@@ -328,9 +328,9 @@ func TestPush_partlyRejectedIsReportedAfterTheDeletionOfItsRepository(t *testing
 	request := p.beginCommand(false, append(newTagUpdates("", 1, tip), model.RefUpdate{Name: "refs/heads/main", New: tip})...)
 	request.Target, request.FollowsAdvertisement = p.target, true
 	l, id, batch := n.waitForLeader(1), n.getState(p.target).ID, newBatch(request)
-	l.shard.runBatch(id, batch)
+	l.asPush().State.RunBatch(id, batch)
 	requireCommand(t, l, catalog.Command{Delete: &id})
-	response, err := l.finishPush(t.Context(), batch[0], batch[0].response, batch[0].err)
+	response, err := l.asPush().FinishPush(t.Context(), batch[0], batch[0].Response, batch[0].Err)
 	require.NoError(t, err)
 	require.Contains(t, string(response.Result), protocol.StaleReason)
 }
@@ -395,7 +395,7 @@ func TestPush_copyOfALargeAtomicPushIsRecognized(t *testing.T) {
 	request := shardapi.PushRequest{Updates: newTagUpdates("", largeUpdateCount+1, tip), Atomic: true}
 	require.Empty(t, p.sendPush(request))
 	p.withNewToken().requireCommand(invertUpdates(request.Updates[:1])...)
-	n.histories.InvalidateAll()
+	n.push.Histories.InvalidateAll()
 	p.requireCopy(request)
 }
 
@@ -422,7 +422,7 @@ func TestPush_unmarkedCopyOfALandingIsNotAppliedAfterARestartAndARewind(t *testi
 	request := p.newLanding(tip)
 	request.MayBeResent = false
 	require.NotContains(t, p.sendPush(request), protocol.PossibleCopyReason)
-	n.histories.InvalidateAll()
+	n.push.Histories.InvalidateAll()
 	p.beginCommand(false)
 	p.withNewToken().requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: request.Updates[0].New, New: tip})
 	p.requireCopy(request)
@@ -455,7 +455,7 @@ func TestPush_copyDoesNotReachTheNextRepositoryAfterARestart(t *testing.T) {
 		requireCommand(t, n.waitForLeader(1), catalog.Command{Delete: &n.getState(p.target).ID})
 		n.createTarget(p.target.Name)
 		for range 2 {
-			n.histories.InvalidateAll()
+			n.push.Histories.InvalidateAll()
 			p.requireCopy(request)
 			p.beginCommand(true)
 			p.requireCopy(request)
@@ -473,7 +473,7 @@ func TestPush_copyDoesNotUseALaterAdvertisementAfterARestart(t *testing.T) {
 	request := p.beginCommand(true, newTagUpdates("", 1, tip)...)
 	require.Empty(t, p.sendPush(request))
 	p.withNewToken().requireCommand(invertUpdates(request.Updates)...)
-	n.histories.InvalidateAll()
+	n.push.Histories.InvalidateAll()
 	repetition := p.beginCommand(true, request.Updates...)
 	p.requireCopy(request)
 	require.Empty(t, p.sendPush(repetition))
@@ -486,7 +486,7 @@ func TestPush_copyOfALandingIsNeitherRejectedNorAppliedAfterARestart(t *testing.
 		p, tip := createRewoundRepository(n, "a/"+name)
 		request := p.newLanding(tip)
 		p.sendPush(request)
-		n.histories.InvalidateAll()
+		n.push.Histories.InvalidateAll()
 		p.beginCommand(true)
 		if name == "collected" {
 			request.Pack = request.Pack[:len(request.Pack)-1]
@@ -503,7 +503,7 @@ func TestPush_newForwardedPushSucceedsAcrossARestart(t *testing.T) {
 	p, tip := createRewoundRepository(n, "a/b")
 	for _, prefix := range []string{"first", "second"} {
 		request := p.beginCommand(true, newTagUpdates(prefix, 1, tip)...)
-		n.histories.InvalidateAll()
+		n.push.Histories.InvalidateAll()
 		require.Empty(t, p.sendPush(request))
 	}
 }
@@ -528,7 +528,7 @@ func TestAdvertise_doesNotBlockItsConnectionWhileItLoadsTheHistory(t *testing.T)
 	n, ctx := startSingleOwner(t), &inlineContext{Context: t.Context()}
 	p, _ := createRewoundRepository(n, "a/b")
 	call := &shardapi.AdvertiseCall{Target: p.target, ForPush: true}
-	require.NoError(t, n.waitForLeader(1).stampAdvertisement(ctx, n.getState(p.target).ID, call, new(shardapi.AdvertiseResponse)))
+	require.NoError(t, n.waitForLeader(1).asPush().StampAdvertisement(ctx, n.getState(p.target).ID, call, new(shardapi.AdvertiseResponse)))
 	require.True(t, ctx.hasEnded.Load())
 }
 
@@ -569,7 +569,7 @@ func TestPush_isNotAppliedAfterItsCopyExceededTheQuota(t *testing.T) {
 	commit := newPushCall(p.target, object.ID{}, 0).Request
 	original := p.beginCommand(false, commit.Updates...)
 	original.Target, original.Pack, original.FollowsAdvertisement = p.target, commit.Pack, true
-	_, err := owner.waitForLeader(1).commitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: resend(original)})
+	_, err := owner.waitForLeader(1).asPush().CommitPush(t.Context(), &shardapi.PushCall{Attempt: newAttempt(), Request: resend(original)})
 	require.Equal(t, status.LimitExceeded, status.GetCode(err))
 	follower.takeLeadership(owner)
 	p.node = follower

@@ -20,11 +20,11 @@ func TestIdempotencyKey_returnsTheFirstResultAfterTheStateHasChanged(t *testing.
 	ctx, parent, target := t.Context(), n.createTarget("a/parent"), shardapi.Target{Name: "a/fork"}
 	newKey := func(key byte) *model.Idempotency { return &model.Idempotency{Key: [16]byte{key}} }
 	sendWrites := func() []*model.Repository {
-		fork, err := n.router.Create(ctx, &shardapi.CreateRequest{Target: target, Parent: &parent, Idempotency: newKey(1)})
+		fork, err := n.Router.Create(ctx, &shardapi.CreateRequest{Target: target, Parent: &parent, Idempotency: newKey(1)})
 		require.NoError(t, err)
-		updated, err := n.router.Update(ctx, target, model.RepoSettings{ReadOnly: new(true)}, newKey(2))
+		updated, err := n.Router.Update(ctx, target, model.RepoSettings{ReadOnly: new(true)}, newKey(2))
 		require.NoError(t, err)
-		require.NoError(t, n.router.Delete(ctx, target, newKey(3)))
+		require.NoError(t, n.Router.Delete(ctx, target, newKey(3)))
 		return []*model.Repository{fork, updated}
 	}
 	results := sendWrites()
@@ -34,10 +34,10 @@ func TestIdempotencyKey_returnsTheFirstResultAfterTheStateHasChanged(t *testing.
 	require.False(t, requireCall(n, shardapi.Get, &successor).ReadOnly)
 	reused := newKey(3)
 	reused.Fingerprint[0]++
-	require.Equal(t, status.Conflict, status.GetCode(n.router.Delete(ctx, target, reused)))
+	require.Equal(t, status.Conflict, status.GetCode(n.Router.Delete(ctx, target, reused)))
 
 	for _, value := range []string{"first", "second"} {
-		record, err := n.router.PutIdempotencyRecord(ctx, target, *newKey(4), []byte(value))
+		record, err := n.Router.PutIdempotencyRecord(ctx, target, *newKey(4), []byte(value))
 		require.NoError(t, err)
 		require.Equal(t, "first", string(record))
 	}
@@ -47,10 +47,10 @@ func TestFork_byARepositoryTokenIsLimitedAndRevocable(t *testing.T) {
 	t.Parallel()
 	n := startSingleOwner(t)
 	ctx, issuer := t.Context(), model.NewTokenID(1)
-	parent, err := n.router.Create(ctx, &shardapi.CreateRequest{Target: shardapi.Target{Name: "a/parent"}, TTLSeconds: 3600, MaxBytes: 1000})
+	parent, err := n.Router.Create(ctx, &shardapi.CreateRequest{Target: shardapi.Target{Name: "a/parent"}, TTLSeconds: 3600, MaxBytes: 1000})
 	require.NoError(t, err)
 	createFork := func(name string, maxBytes int64) (*model.Repository, error) {
-		return n.router.Create(ctx, &shardapi.CreateRequest{
+		return n.Router.Create(ctx, &shardapi.CreateRequest{
 			Target: shardapi.Target{Name: name, TokenID: issuer}, Parent: &shardapi.Target{Name: parent.Name},
 			MaxBytes: maxBytes, Limits: &shardapi.ForkLimits{TokenExpiresAt: parent.ExpiresAt},
 		})
@@ -143,7 +143,7 @@ func TestCollectionRequest_keepsRecentGarbageAndPinnedVersions(t *testing.T) {
 	}{{c.retention / 2, false, 0}, {2 * c.retention, false, 2}, {c.retention / 2, true, 3}} {
 		repository := *getRecord(t, l, id)
 		repository.GarbageMark = &model.GarbageMark{Seq: 2, LastGarbageSeq: 3, Time: time.Now().Add(-test.markAge).UnixMilli()}
-		request, err := l.newCollectionRequest(&repository, nil, test.isImmediate)
+		request, err := l.asGC().NewCollectionRequest(&repository, nil, test.isImmediate)
 		require.NoError(t, err)
 		require.Equal(t, test.expectedMarkSeq, request.MarkSeq)
 		require.Equal(t, []uint64{1}, request.PinnedSeqs)
@@ -155,7 +155,7 @@ func TestAncestorStates_countDependents_stopsAtAnAncestorThatIsNotFinallyDeleted
 	fork := newForkRecord(parent.Repo, root, parent)
 	for phase, expected := range map[model.Phase][]int{model.Live: nil, model.Restorable: nil, model.Deleted: {1, 2}} {
 		states := ancestorStates{parent.Repo: {Phase: phase}, root.Repo: {Phase: model.Deleted, Forks: []model.RepoID{parent.Repo, {3}}}}
-		require.Equal(t, expected, states.countDependents(&fork))
+		require.Equal(t, expected, states.CountDependents(&fork))
 	}
 }
 
@@ -166,6 +166,6 @@ func TestOwner_reportsAPermanentLossOnlyForAVersionThatIsGone(t *testing.T) {
 	_, cause := n.ExportRetainedLayer(t.Context(), model.LayerID{Repo: target.ID, Seq: 9}, new(layer.Layer))
 	require.Equal(t, status.SnapshotLost, status.GetCode(cause))
 	fork := addRecord(t, l, newForkRecord(target.ID, model.LayerID{Repo: target.ID, Seq: 9}))
-	require.Equal(t, status.Conflict, status.GetCode(l.shard.classifyLostSnapshot(t.Context(), fork, cause)))
-	require.Equal(t, status.Unavailable, status.GetCode(l.shard.classifyLostSnapshot(t.Context(), model.NewRepoID(1), cause)))
+	require.Equal(t, status.Conflict, status.GetCode(l.ClassifyLostSnapshot(t.Context(), fork, cause)))
+	require.Equal(t, status.Unavailable, status.GetCode(l.ClassifyLostSnapshot(t.Context(), model.NewRepoID(1), cause)))
 }

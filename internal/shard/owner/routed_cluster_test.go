@@ -32,7 +32,7 @@ func startRoutedCluster(t *testing.T) *routedCluster {
 	c.nodes = []*testNode{cluster.startNode(1), cluster.startNode(2)}
 	for _, n := range c.nodes {
 		t.Cleanup(layercache.Serve(layercache.Config{
-			Network: n.network, Directory: cluster, Workers: n.config.Workers, WorkerMux: n.workerMux, Chunks: n.config.Chunks, ExportLayer: n.ExportRetainedLayer,
+			Network: n.network, Directory: cluster, Workers: n.Config.Workers, WorkerMux: n.workerMux, Chunks: n.Config.Chunks, ExportLayer: n.ExportRetainedLayer,
 		}))
 		n.network.Mux().InterceptHandlers(c.interceptCall)
 		n.workerMux.InterceptHandlers(c.interceptCall)
@@ -45,14 +45,14 @@ func startRoutedCluster(t *testing.T) *routedCluster {
 
 // resetRouter discards the routes and base indexes that earlier requests have cached.
 func (c *routedCluster) resetRouter() {
-	c.router = router.New(c.nodes[1].network, c.nodes[1].config.Directory)
+	c.router = router.New(c.nodes[1].network, c.nodes[1].Config.Directory)
 }
 
 func (c *routedCluster) waitForLeader(shard model.ShardID) (l leader) {
 	waitUntil(c.t, func() bool {
 		return slices.ContainsFunc(c.nodes, func(n *testNode) bool {
 			var err error
-			l, err = n.findLeader(func(int) model.ShardID { return shard })
+			l, err = n.findLeader(shard)
 			return err == nil
 		})
 	})

@@ -84,10 +84,10 @@ func TestUpload_isNotPublishedAfterItsSecondHolderHasLeft(t *testing.T) {
 	n, voterWithoutCopy, learner := c.startNode(1), c.startNodeWithoutMethods(2), c.startNode(3)
 	l := n.takeLeadership(voterWithoutCopy)
 	require.NoError(t, learner.host.Join(1))
-	require.NoError(t, l.group.AddLearner(t.Context(), 3))
+	require.NoError(t, l.Group.AddLearner(t.Context(), 3))
 	target := n.createTarget("a/b")
 	call := n.uploadPack(target)
-	require.NoError(t, l.group.RemoveReplica(t.Context(), 3))
+	require.NoError(t, l.Group.RemoveReplica(t.Context(), 3))
 	require.Equal(t, status.Unavailable, getCallCode(n, shardapi.Push, call))
 	require.Zero(t, n.getState(target).Seq)
 }

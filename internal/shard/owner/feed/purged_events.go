@@ -1,0 +1,133 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+
+	"gitfleet/internal/limiter"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+// A purge removes the database that has a repository's events. Each event is also in the shard's outbox
+// or, once it has left that, in the feed of its namespace. An open stream reads the remaining ones there.
+
+// InitialFeedSuffixLength is the number of positions that the first pass of searchFeed covers.
+const InitialFeedSuffixLength = 1024
+
+// EventCollector selects, from events in feed order, one page that continues search.AfterSeq without a gap.
+// It advances search.AfterSeq to the last of events.
+type EventCollector struct {
+	Search    shardapi.EventSearch
+	Events    []model.RefEvent
+	byteCount int
+}
+
+func (e *EventCollector) isFull() bool { return e.byteCount >= feedBatchBytes }
+
+func (e *EventCollector) VisitEvent(stored *model.FeedEvent) error {
+	if stored.Repo != e.Search.Repo || e.isFull() {
+		return nil
+	}
+	var event model.RefEvent
+	if _, err := event.UnmarshalMsg(stored.Data); err != nil {
+		return err
+	}
+	isNext := event.Seq > e.Search.AfterSeq && event.Seq <= e.Search.AfterSeq+stored.EventlessCount+1
+	isDropped := stored.Epoch != e.Search.Epochs.FindEpoch(event.Seq)
+	if isNext && !isDropped {
+		e.Events, e.Search.AfterSeq = append(e.Events, event), event.Seq
+		e.byteCount += len(stored.Data)
+	}
+	return nil
+}
+
+// readPurgedEvents answers a call whose read of the repository has failed with readErr. It returns
+// readErr unless the repository was purged.
+func (l Leader) readPurgedEvents(ctx context.Context, call *shardapi.EventsCall, readErr error) (*actorapi.EventsResponse, error) {
+	target := &call.Target
+	tombstone, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) *catalog.Tombstone { return c.GetTombstone(target.ID) })
+	if err != nil {
+		return nil, err
+	}
+	if tombstone == nil || tombstone.Name != target.Name || !target.TokenRepo.IsZero() && target.TokenRepo != target.ID {
+		return nil, readErr
+	}
+	// NotFound implies that the token is still valid.
+	if _, err := l.GetRepository(ctx, target); status.GetCode(err) != status.NotFound || tombstone.LastEventSeq <= call.AfterSeq {
+		return nil, cmp.Or(err, readErr)
+	}
+	search := &shardapi.EventSearch{Repo: target.ID, Epochs: tombstone.Epochs, AfterSeq: call.AfterSeq}
+	events, err := l.searchOutbox(search)
+	if err != nil {
+		return nil, err
+	}
+	if len(events) == 0 {
+		page, err := l.Router.ReadFeed(ctx, &shardapi.FeedCall{Namespace: model.GetNamespace(target.Name), Search: search})
+		if err != nil {
+			return nil, err
+		}
+		events = page.SearchResults
+	}
+	if len(events) == 0 {
+		return nil, status.Errorf(status.Invalid, "repository %s was purged, and the events after the cursor are no longer retained", target.Name)
+	}
+	return &actorapi.EventsResponse{Events: events, LastSeq: events[len(events)-1].Seq, Epochs: tombstone.Epochs}, nil
+}
+
+func (l Leader) searchOutbox(search *shardapi.EventSearch) ([]model.RefEvent, error) {
+	collector := &EventCollector{Search: *search}
+	for afterIndex := uint64(0); ; {
+		events, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) []*catalog.OutboxEvent { return c.ListOutbox(afterIndex, OutboxPageSize) })
+		for _, event := range events {
+			afterIndex = event.Origin.Index
+			err = cmp.Or(err, collector.VisitEvent(&event.Event))
+		}
+		if err != nil || len(events) < OutboxPageSize || collector.isFull() {
+			return collector.Events, err
+		}
+	}
+}
+
+// searchFeed scans suffixes of the feed of doubling length, because the next event is usually recent.
+func (l Leader) searchFeed(ctx context.Context, call *shardapi.FeedCall) (*shardapi.FeedPage, error) {
+	var oldest, newest model.FeedCursor
+	err := l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		oldest, newest = c.GetFeedBounds(call.Namespace)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	collector, feedLength := &EventCollector{Search: *call.Search}, newest.Position-oldest.Position
+	for suffixLength := uint64(InitialFeedSuffixLength); ; suffixLength *= 2 {
+		err := l.scanFeed(ctx, call.Namespace, collector, newest.Position-min(suffixLength, feedLength), newest.Position)
+		if err != nil || len(collector.Events) > 0 || suffixLength >= feedLength {
+			return &shardapi.FeedPage{SearchResults: collector.Events}, err
+		}
+	}
+}
+
+// scanFeed passes the events after afterPosition to collector, until that is full or has visited lastPosition.
+func (l Leader) scanFeed(ctx context.Context, namespace string, collector *EventCollector, afterPosition, lastPosition uint64) error {
+	for afterPosition < lastPosition && !collector.isFull() {
+		page := new(shardapi.FeedPage)
+		hasMore, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) bool { return fillFeedPage(page, c, namespace, afterPosition) })
+		for index, event := range page.Events {
+			afterPosition = page.Positions[index]
+			err = cmp.Or(err, collector.VisitEvent(event))
+		}
+		if err != nil || !hasMore {
+			return err
+		}
+		if err := limiter.Get().WaitForCPU(ctx, scheduler.NewKey(namespace+"/"), limiter.EstimateMessageCost(feedBatchBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package kernel
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/storage/diskspace"
+)
+
+const (
+	// AuditReservationPeriod is how far ahead of the time a leader reserves sequence numbers.
+	AuditReservationPeriod = 30 * time.Second
+	// maxConcurrentAuditSeals bounds the proposals of one read on this node.
+	maxConcurrentAuditSeals = 256
+)
+
+// auditSealer lets a leader promise, without a log entry, that all future audit records exceed a sequence number.
+// The commands of its own term carry that seal. It stays within the reservation in the catalog, above which
+// the next leader starts. See journal/design/audit-seal-reservation.md.
+type auditSealer struct {
+	mutex sync.Mutex
+	// seal is the promise of the leader of term.
+	term, seal uint64
+	// pendingCount is the number of proposals that have taken the seal and have not ended.
+	pendingCount int
+}
+
+// ConvertToAuditSequence takes Unix milliseconds. Sequence numbers follow the lower bound of the time: readers copy
+// the highest one to all shards, so one from a clock that is ahead would stay there.
+func ConvertToAuditSequence(milliseconds int64) uint64 {
+	return uint64(time.UnixMilli(max(milliseconds, 0)).UnixMicro())
+}
+
+// enterTerm requires s.mutex. A leader has applied the entries of all earlier terms.
+func (s *auditSealer) enterTerm(l Leader) error {
+	if l.Term <= s.term {
+		return nil
+	}
+	reservation, err := replica.QueryCatalog(l.Replica, (*catalog.Catalog).GetAuditReservation)
+	if err == nil {
+		s.term, s.seal = l.Term, reservation
+	}
+	return err
+}
+
+// needsAuditSeal reports whether beginProposal must precede command, whose Version is set.
+func needsAuditSeal(command *catalog.Command) bool {
+	return command.Version >= model.ClusterVersion5 && (command.Audit != nil || command.Expire || command.PinRebuild != nil)
+}
+
+// beginProposal sets command.SealAudit. Unless it fails, the caller calls endProposal after the proposal.
+func (s *auditSealer) beginProposal(l Leader, command *catalog.Command) error {
+	now := l.GetEarliestTime()
+	if command.PinRebuild != nil {
+		// A forced recovery can have lost the reservation, and a cursor can be that far ahead of the time.
+		now += AuditReservationPeriod.Milliseconds()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.enterTerm(l); err != nil {
+		return err
+	}
+	command.SealAudit = max(s.seal, ConvertToAuditSequence(now))
+	s.pendingCount++
+	return nil
+}
+
+func (s *auditSealer) endProposal() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pendingCount--
+}
+
+// trySeal reports whether all future records exceed sequence. If not, only a log entry can ensure that.
+func (s *auditSealer) trySeal(l Leader, sequence uint64) (isSealed bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.enterTerm(l); err != nil || s.term != l.Term {
+		return false, err
+	}
+	return replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) bool {
+		if s.pendingCount == 0 && sequence <= c.GetAuditReservation() {
+			s.seal = max(s.seal, sequence)
+		}
+		return sequence <= max(s.seal, c.GetAuditSeal())
+	})
+}
+
+// SealAuditLogs makes all future records of the shards of leaders exceed sequence. The caller then confirms their leaderships.
+func SealAuditLogs(leaders []Leader, sequence uint64) error {
+	if sequence == 0 {
+		return nil
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentAuditSeals)
+	for _, l := range leaders {
+		isSealed, err := l.auditSealer.trySeal(l, sequence)
+		if err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		if !isSealed {
+			group.Go(func() error {
+				reservation := ConvertToAuditSequence(l.GetEarliestTime() + AuditReservationPeriod.Milliseconds())
+				_, err := l.Propose(&catalog.Command{SealAudit: sequence, ReserveAudit: reservation})
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// CheckSpaceForAudit keeps a change that a token can repeat without end from taking the space that deletions need.
+// record may be nil.
+func (l Leader) CheckSpaceForAudit(record *model.AuditRecord) error {
+	if record == nil {
+		return nil
+	}
+	return l.Config.Disk.CheckOwnerSpace(diskspace.MinForAuditedChanges)
+}

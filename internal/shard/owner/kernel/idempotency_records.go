@@ -1,0 +1,82 @@
+package kernel
+
+import (
+	"cmp"
+	"context"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+)
+
+// The idempotency records of one repository token may take the max_bytes of its repository, clamped to this range.
+const (
+	MinIdempotencyLimitBytes = 16 << 20
+	maxIdempotencyLimitBytes = 1 << 30
+)
+
+func (l Leader) ExchangeIdempotencyRecord(ctx context.Context, call *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {
+	target := &shardapi.Target{Name: call.Name, TokenID: call.TokenID, TokenFamily: call.TokenFamily}
+	if call.Put {
+		return l.PutIdempotencyRecord(ctx, target, call)
+	}
+	var idempotencyRecord []byte
+	err := l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) (err error) {
+		if err := CheckTargetToken(c, target); err != nil {
+			return err
+		}
+		idempotencyRecord, err = c.GetIdempotencyRecord(&call.Idempotency)
+		return err
+	})
+	return &shardapi.IdempotencyRecordResponse{Found: idempotencyRecord != nil, IdempotencyRecord: idempotencyRecord}, err
+}
+
+func (l Leader) PutIdempotencyRecord(ctx context.Context, target *shardapi.Target, call *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {
+	if err := l.CheckWrite(ctx, func(c *catalog.Catalog) error { return l.CheckIdempotencyLimit(c, target, &call.Idempotency) }); err != nil {
+		return nil, err
+	}
+	if err := l.CheckSpaceForAudit(call.Audit); err != nil {
+		return nil, err
+	}
+	command := &catalog.Command{Idempotency: l.ChargeIdempotency(target, &call.Idempotency), PutIdempotencyRecord: call.IdempotencyRecord, Audit: call.Audit}
+	outcome, err := l.Propose(l.RequireToken(command, target))
+	return &shardapi.IdempotencyRecordResponse{Found: true, IdempotencyRecord: outcome.Result}, err
+}
+
+// ChargeIdempotency returns idempotency, which may be nil, with its ChargedToken. The admin token and
+// namespace tokens are not charged, because no quota bounds the number of their repositories either.
+func (l Leader) ChargeIdempotency(target *shardapi.Target, idempotency *model.Idempotency) *model.Idempotency {
+	if idempotency == nil || target.TokenID.Shard() == model.SystemShard {
+		return idempotency
+	}
+	charged := *idempotency
+	charged.ChargedToken = target.TokenID
+	return &charged
+}
+
+// CheckIdempotencyLimit fails if idempotency has no record yet and the token of target has reached its limit.
+// Requests that have passed the check can exceed the limit by their own records.
+func (l Leader) CheckIdempotencyLimit(c *catalog.Catalog, target *shardapi.Target, idempotency *model.Idempotency) error {
+	if idempotency == nil {
+		return nil
+	}
+	usedBytes, limitBytes := c.GetIdempotencyUsage(target.TokenID), l.ComputeRecordLimit(c.FindRepository(target.Name))
+	if usedBytes < limitBytes {
+		return nil
+	}
+	if record, err := c.GetIdempotencyRecord(idempotency); record != nil || err != nil {
+		return err
+	}
+	return status.Errorf(status.LimitExceeded,
+		"the idempotency records of token %s take %d bytes, and its limit is %d; they expire after 24 hours: use another token until then", target.TokenID, usedBytes, limitBytes)
+}
+
+// ComputeRecordLimit returns the bytes that a token of repository, which may be nil, can use for idempotency records, and again for landing rows.
+func (l Leader) ComputeRecordLimit(repository *model.Repository) int64 {
+	maxBytes := l.Config.MaxRepositoryBytes
+	if repository != nil {
+		maxBytes = cmp.Or(repository.MaxBytes, maxBytes)
+	}
+	return min(max(maxBytes, MinIdempotencyLimitBytes), maxIdempotencyLimitBytes)
+}

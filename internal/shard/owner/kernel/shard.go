@@ -1,0 +1,101 @@
+package kernel
+
+import (
+	"context"
+	"sync/atomic"
+
+	"gitfleet/internal/cluster/clock"
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/support/wait"
+)
+
+// Shard is the state that the owner keeps beside a local replica, and uses while that replica leads.
+type Shard struct {
+	ShardID model.ShardID
+	Config  *Config
+	Router  *router.Router
+	// Replica is nil while the features open their state.
+	Replica *replica.Replica
+	// MaintenanceSignal reports an abandoned stage or fork, or a released repository. RecoverySignal reports a new
+	// recovery epoch or a lost extent.
+	MaintenanceSignal, RecoverySignal wait.Signal
+
+	node *Node
+	// bindings has a func(Leader) L for each Feature[L].
+	bindings  []any
+	observers observerList
+	tasks     []func()
+	// enteredTerm is the last term in which EnterEpoch succeeded.
+	enteredTerm atomic.Uint64
+	clock       clock.TermClock
+	auditSealer auditSealer
+}
+
+// OpenShard opens the local replica of a data shard and starts the features' tasks, which end with the replica.
+func (n *Node) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.StateMachine, error) {
+	s := &Shard{ShardID: id, Config: n.Config, Router: n.Router, MaintenanceSignal: wait.NewSignal(), RecoverySignal: wait.NewSignal(), node: n}
+	for _, openFeature := range n.openFeatures {
+		s.bindings = append(s.bindings, openFeature(s))
+	}
+	var err error
+	if s.Replica, err = n.Config.Replicas.OpenReplica(host, id, s.observers); err != nil {
+		return nil, err
+	}
+	for _, task := range s.tasks {
+		s.Replica.StartTask(task)
+	}
+	n.shards.Store(id, s)
+	context.AfterFunc(s.Replica.Context(), func() { n.shards.CompareAndDelete(id, s) })
+	return s.Replica, nil
+}
+
+// AddTask has run called once the replica is open. Only the open function of a Feature may call it.
+func (s *Shard) AddTask(run func()) { s.tasks = append(s.tasks, run) }
+
+// AddObserver reports the replica's changes to observer. Only the open function of a Feature may call it.
+func (s *Shard) AddObserver(observer replica.Observer) { s.observers = append(s.observers, observer) }
+
+// BaseObserver is a replica.Observer that ignores every change. A feature embeds it and overrides what it needs.
+type BaseObserver struct{}
+
+func (BaseObserver) OnNewTerm()             {}
+func (BaseObserver) OnRelease(model.RepoID) {}
+func (BaseObserver) OnReset()               {}
+func (BaseObserver) OnCollectionDue()       {}
+func (BaseObserver) OnExpiryChange(int64)   {}
+
+// observerList is a replica.Observer that calls each of its elements.
+type observerList []replica.Observer
+
+func (list observerList) OnNewTerm() {
+	for _, observer := range list {
+		observer.OnNewTerm()
+	}
+}
+
+func (list observerList) OnRelease(id model.RepoID) {
+	for _, observer := range list {
+		observer.OnRelease(id)
+	}
+}
+
+func (list observerList) OnReset() {
+	for _, observer := range list {
+		observer.OnReset()
+	}
+}
+
+func (list observerList) OnCollectionDue() {
+	for _, observer := range list {
+		observer.OnCollectionDue()
+	}
+}
+
+func (list observerList) OnExpiryChange(expiresAt int64) {
+	for _, observer := range list {
+		observer.OnExpiryChange(expiresAt)
+	}
+}

@@ -1,0 +1,73 @@
+// Package read answers advertisements, fetches and REST reads, from its caches where it can and otherwise from actors.
+package read
+
+import (
+	"context"
+
+	"golang.org/x/sync/singleflight"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/owner/kernel"
+	"gitfleet/internal/shard/shardapi"
+)
+
+// Service is the feature on one node.
+type Service struct {
+	kernel.Feature[Leader]
+	// StampAdvertisement completes the advertisement for a push. It is push.Service.StampAdvertisement.
+	StampAdvertisement func(ctx context.Context, l kernel.Leader, id model.RepoID, call *shardapi.AdvertiseCall, response *shardapi.AdvertiseResponse) error
+	RecentPushes       *recentPushCache
+	refs               *refCache
+	tipProposals       singleflight.Group
+}
+
+// Leader is a kernel.Leader with the state of this feature.
+type Leader struct {
+	kernel.Leader
+	service *Service
+}
+
+// NewService adds the feature to node.
+func NewService(node *kernel.Node) *Service {
+	s := &Service{refs: newRefCache(), RecentPushes: newRecentPushCache()}
+	s.Feature = kernel.AddFeature(node, func(shard *kernel.Shard) func(kernel.Leader) Leader {
+		shard.AddObserver(&observer{id: shard.ShardID, refs: s.refs, recentPushes: s.RecentPushes})
+		return func(l kernel.Leader) Leader { return Leader{l, s} }
+	})
+	return s
+}
+
+// RegisterMethods serves the calls of the feature.
+func (s *Service) RegisterMethods() {
+	kernel.Handle(s.Feature, shardapi.GetPlacement, Leader.getPlacement)
+	kernel.HandleInline(s.Feature, shardapi.Advertise, Leader.advertiseRefs)
+	kernel.HandleInline(s.Feature, shardapi.Fetch, Leader.planFetch)
+	s.Config.Network.HandleHTTP("POST "+shardapi.ContentPath, transport.StreamHandler(s.serveContent))
+}
+
+// CacheRefs records the refs of the repository id at its committed version seq.
+func (s *Service) CacheRefs(id model.RepoID, seq uint64, refs *model.RefList) {
+	s.refs.Set(id, cachedRefs{seq: seq, list: refs})
+}
+
+// observer invalidates the cached state of the repositories of shard id.
+type observer struct {
+	kernel.BaseObserver
+	id           model.ShardID
+	refs         *refCache
+	recentPushes *recentPushCache
+}
+
+func (o *observer) OnRelease(id model.RepoID) {
+	o.refs.Invalidate(id)
+	o.recentPushes.remove(id)
+}
+
+func (o *observer) OnReset() {
+	for id := range o.refs.Keys() {
+		if id.Shard() == o.id {
+			o.refs.Invalidate(id)
+		}
+	}
+}

@@ -1,0 +1,29 @@
+package records
+
+import (
+	"context"
+
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/worker/actorapi"
+)
+
+const DerivedTokenPageSize = 1024
+
+func (l Leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
+	revocation := &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt, KeepsDerived: call.KeepsDerived, FailsIfKept: call.FailsIfKept}
+	command := &catalog.Command{Revoke: revocation}
+	if call.AuditShard == l.ShardID {
+		command.Audit = call.Audit
+	}
+	_, err := l.Propose(command)
+	return nil, err
+}
+
+func (l Leader) listDerivedTokens(ctx context.Context, call *shardapi.DerivedTokensCall) (*shardapi.TokenIDs, error) {
+	tokens := new(shardapi.TokenIDs)
+	return tokens, l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		*tokens = c.ListDerivedTokens(call.Issuer, call.After, DerivedTokenPageSize)
+		return nil
+	})
+}

@@ -1,0 +1,51 @@
+package recovery
+
+import (
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/worker/actorapi"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// The methods that a shard's leader calls after a forced recovery.
+var (
+	ListRevocationsMethod = transport.NewMethod[RevocationsCall, RevocationsResponse](181)
+	ClaimPinsMethod       = transport.NewMethod[ClaimPinsCall, claimPinsResponse](182)
+)
+
+type RevocationsCall struct {
+	Shard model.ShardID
+	After model.TokenID
+}
+
+func (c *RevocationsCall) FindShard(int) model.ShardID { return c.Shard }
+
+type RevocationsResponse struct {
+	Recovery catalog.PinRebuild
+	Tokens   []model.TokenID
+}
+
+// ClaimPinsCall asks Shard to claim, for its forks after After, the pins that Recovered may have lost.
+type ClaimPinsCall struct {
+	Shard, Recovered model.ShardID
+	After            model.RepoID
+}
+
+func (c *ClaimPinsCall) FindShard(int) model.ShardID { return c.Shard }
+
+type claimPinsResponse struct {
+	// Last is the After of the next call, unless IsComplete.
+	Last       model.RepoID
+	IsComplete bool
+}
+
+// findLayerMethod is answered by any replica. It succeeds only if that has the layer, and needs cluster version 5.
+var findLayerMethod = transport.NewMethod[FindLayerCall, actorapi.Empty](244).WithTimeout(transport.WorkTimeout)
+
+type FindLayerCall struct {
+	Layer model.LayerID
+	// MinEpoch excludes a replica whose history a forced recovery has dropped.
+	MinEpoch model.RecoveryEpoch
+}
