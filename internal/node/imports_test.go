@@ -26,8 +26,8 @@ func listImports(t *testing.T, field string, patterns ...string) map[string][]st
 }
 
 func TestImports_keepObjectWorkInWorkers(t *testing.T) {
-	// Package owner calls uploadpack.ServeStoredPushes, which copies entries without inflating them.
-	allowed := map[string]string{"shard/owner": "git/uploadpack"}
+	// Package read calls uploadpack.ServeStoredPushes, which copies entries without inflating them.
+	allowed := map[string]string{"shard/owner/read": "git/uploadpack"}
 	objectPackages := []string{
 		"git/inflate", "git/ingest", "git/odb", "git/repack", "git/revision", "git/revwalk", "git/uploadpack", "git/visibility",
 		"worker/actor", "worker/content",
@@ -77,4 +77,43 @@ func TestImports_separateTheGitServiceFromItsTransports(t *testing.T) {
 			require.NotContains(t, imports[name], imported, name)
 		}
 	}
+}
+
+// requireLayering fails if a package that matches pattern imports one of a later layer. A package belongs to the
+// layer with the longest prefix of its path, or to none.
+func requireLayering(t *testing.T, pattern string, layers [][]string) {
+	findLayer := func(path string) int {
+		found, longest := -1, 0
+		for index, prefixes := range layers {
+			for _, prefix := range prefixes {
+				if strings.HasPrefix(path+"/", prefix+"/") && len(prefix) > longest {
+					found, longest = index, len(prefix)
+				}
+			}
+		}
+		return found
+	}
+	for name, imports := range listImports(t, "Imports", pattern) {
+		for _, imported := range imports {
+			require.False(t, findLayer(name) >= 0 && findLayer(imported) > findLayer(name), "%s imports %s", name, imported)
+		}
+	}
+}
+
+func TestImports_neverPointToAHigherGroup(t *testing.T) {
+	requireLayering(t, "./...", [][]string{
+		{"support"}, {"limiter"}, {"git", "model"}, {"storage/durable", "storage/diskspace"}, {"cluster"}, {"storage"},
+		{"worker", "housekeeping"},
+		// The last three use the messages or the catalog of a shard.
+		{"shard", "layercache", "cluster/router", "cluster/simulation", "storage/backup"},
+		{"gateway"}, {"node"},
+	})
+}
+
+func TestImports_orderTheFeaturesOfTheOwner(t *testing.T) {
+	var layers [][]string
+	for _, name := range []string{"kernel", "extents", "feed", "fork", "records", "recovery", "gc", "read", "push", "backup"} {
+		layers = append(layers, []string{"shard/owner/" + name})
+	}
+	requireLayering(t, "./shard/owner/...", layers)
 }
