@@ -38,3 +38,9 @@ func (h *Host) ListPeers() (peers []model.NodeID) {
 	h.executor.submitAndWait(func() { peers = h.node.ListSharedPeers() })
 	return peers
 }
+
+// HasSoleVoter reports whether this node is the only voter of some group.
+func (h *Host) HasSoleVoter() (hasSoleVoter bool) {
+	h.executor.submitAndWait(func() { hasSoleVoter = h.node.HasSoleVoter() })
+	return hasSoleVoter
+}

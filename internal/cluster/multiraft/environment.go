@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/wait"
 )
@@ -23,6 +25,9 @@ type environment struct {
 	// dialStartTimes and dialSuccessTimes hold the last attempt of CanDial for each node.
 	dialStartTimes, dialSuccessTimes map[model.NodeID]time.Time
 }
+
+// demotionLogging keeps the loss of a node from writing a line for each of thousands of groups.
+var demotionLogging = rate.Sometimes{First: 64, Interval: time.Second}
 
 // dialProbeInterval separates the attempts of CanDial, and is their timeout.
 const dialProbeInterval = 2 * time.Second
@@ -80,7 +85,7 @@ func (e *environment) ReportLiveness(node model.NodeID, isLive bool) {
 
 func (e *environment) ReportDemotion(shard model.ShardID, node model.NodeID) {
 	demotionsTotal.Inc()
-	slog.Info("demoted a lost voter", "shard", shard, "peer", node)
+	demotionLogging.Do(func() { slog.Info("demoted a lost voter", "shard", shard, "peer", node) })
 }
 
 // deliverLiveness calls Config.OnLiveness outside the executor until ctx ends.

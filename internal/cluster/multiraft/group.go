@@ -121,6 +121,13 @@ func (g *Group) GetStatus() (current Status) {
 	return current
 }
 
+// GetRole is GetStatus without CaughtUp and Applied.
+func (g *Group) GetRole() (current Status) {
+	g.host.executor.submitAndWait(func() { current = g.replica.GetRole() })
+	current.Applied = 0
+	return current
+}
+
 // GetCommitted returns a recently committed entry.
 func (g *Group) GetCommitted() (committed Position) {
 	g.host.executor.submitAndWait(func() { committed = g.replica.GetCommitted() })

@@ -84,14 +84,7 @@ func (s *Service) isReplicaPeerReachable() bool {
 }
 
 // isSoleVoter is true after a forced recovery from this node alone, which may then have no peer to ask.
-func (s *Service) isSoleVoter() bool {
-	for _, group := range s.iterateGroups {
-		if slices.Equal(group.GetStatus().Voters, []model.NodeID{s.self}) {
-			return true
-		}
-	}
-	return false
-}
+func (s *Service) isSoleVoter() bool { return s.Host.HasSoleVoter() }
 
 // ConfirmKeys returns once the node knows the retirements of its peers. If hasWaited is set, its keys may have changed.
 func (s *Service) ConfirmKeys(ctx context.Context) (hasWaited bool, err error) {

@@ -107,7 +107,7 @@ func (s *Service) getRole(shard model.ShardID) (hasLeader, isVoter bool) {
 	if group == nil {
 		return false, false
 	}
-	state := group.GetStatus()
+	state := group.GetRole()
 	return !state.Recovering && state.Leader != 0, state.IsVoter
 }
 

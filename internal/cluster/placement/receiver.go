@@ -18,6 +18,8 @@ type Receiver struct {
 	machine   atomic.Pointer[stateMachine]
 	// peerLiveness maps a model.NodeID to the last bool that multiraft reported.
 	peerLiveness sync.Map
+	// livenessChangeCount counts the writes to peerLiveness.
+	livenessChangeCount atomic.Uint64
 	// nodeSignal wakes the node loop of the Service.
 	nodeSignal wait.Signal
 }
@@ -30,6 +32,7 @@ func NewReceiver(directory *Directory, network *transport.Network) *Receiver {
 // RecordLiveness receives multiraft's report on a replica peer.
 func (r *Receiver) RecordLiveness(node model.NodeID, isLive bool) {
 	r.peerLiveness.Store(node, isLive)
+	r.livenessChangeCount.Add(1)
 	r.nodeSignal.Notify()
 }
 

@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 )
 
 // callTimeout bounds the RPCs that read a peer's memory.
@@ -48,6 +49,7 @@ func (s *Service) runNodeRound(ctx context.Context) {
 		slog.Error("cannot persist the placement map", "error", err)
 	}
 	s.recordReplicaMetrics()
+	wait.Sleep(ctx, time.Duration(len(s.unsettled.shards))*pausePerUnsettledShard)
 }
 
 func (s *Service) sendReport(ctx context.Context) error {
@@ -82,7 +84,7 @@ func (s *Service) buildReport() *report {
 		if int(id) >= len(view.Shards) {
 			break // The cached map was lost.
 		}
-		shard, state := &view.Shards[id], group.GetStatus()
+		shard, state := &view.Shards[id], group.GetRole()
 		if s.isMoveWaiting(shard, state) {
 			built.WaitingShards = append(built.WaitingShards, id)
 		}

@@ -3,17 +3,22 @@ package placement
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 )
 
+// pausePerUnsettledShard follows a round. It is several times what the round spends on a shard.
+const pausePerUnsettledShard = 25 * time.Microsecond
+
 // unsettledShards limits a round of the node loop to the shards that may need a step or a line in the report.
-// A settled shard stays so until its record in the map changes, or the leader or membership of its group.
+// A settled shard stays so until its record in the map changes, the leader or membership of its group, or the liveness of a peer.
 type unsettledShards struct {
-	// view is the map of the last update.
-	view *mapView
+	// view and livenessChangeCount are those of the last update.
+	view                *mapView
+	livenessChangeCount uint64
 	// shards is in ascending order.
 	shards []model.ShardID
 }
@@ -23,6 +28,9 @@ func (s *Service) updateUnsettledShards(view *mapView) {
 	u, candidates := &s.unsettled, s.Host.TakeChangedShards()
 	for _, shard := range u.shards {
 		candidates[shard] = struct{}{}
+	}
+	if count := s.Receiver.livenessChangeCount.Load(); count != u.livenessChangeCount {
+		u.view, u.livenessChangeCount = nil, count
 	}
 	for index := 0; view != u.view && index < len(view.Shards); index++ {
 		if u.view == nil || index >= len(u.view.Shards) || u.view.Shards[index].Version != view.Shards[index].Version {
@@ -42,12 +50,21 @@ func (s *Service) isSettled(view *mapView, id model.ShardID) bool {
 	if isHolder := shard.HasHolder(s.self); group == nil || !isHolder {
 		return group == nil && !isHolder
 	}
-	state := group.GetStatus()
+	state := group.GetRole()
 	if shard.IsMoving() || state.Leader == 0 || state.Recovering {
 		return false
 	}
-	return state.Leader != s.self || shard.Replicas[0] == s.self && model.GetRecoveryEpoch(state.Term) <= view.GetShardEpoch(id) &&
-		plan.Group{Voters: state.Voters, Learners: state.Learners}.MatchesTarget(shard.Replicas)
+	if state.Leader != s.self {
+		return true
+	}
+	// No step is possible while each learner is a lost voter, or the preferred leader is one.
+	mayCatchUp := func(learner model.NodeID) bool {
+		isLive, _ := s.Receiver.peerLiveness.Load(learner)
+		return isLive != false
+	}
+	return model.GetRecoveryEpoch(state.Term) <= view.GetShardEpoch(id) && !slices.ContainsFunc(state.Learners, mayCatchUp) &&
+		plan.Group{Voters: slices.Concat(state.Voters, state.Learners)}.MatchesTarget(shard.Replicas) &&
+		(shard.Replicas[0] == s.self || slices.Contains(state.Learners, shard.Replicas[0]))
 }
 
 func (s *Service) iterateUnsettledGroups(yield func(model.ShardID, *multiraft.Group) bool) {

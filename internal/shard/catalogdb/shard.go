@@ -22,6 +22,7 @@ const positionKey = "\x00"
 
 // Shard is the catalog.Store of one shard. Its keys are prefixed with the shard id.
 type Shard struct {
+	id        model.ShardID
 	pebble    *pebble.DB
 	shardList *shardList
 	prefix    string
@@ -32,7 +33,7 @@ type Shard struct {
 // GetShard returns the rows of shard.
 func (db *DB) GetShard(shard model.ShardID) *Shard {
 	importPath := filepath.Join(db.directory+importDirectorySuffix, fmt.Sprint(shard))
-	return &Shard{pebble: db.pebble, importPath: importPath, shardList: &db.shardList, prefix: string(binary.BigEndian.AppendUint32(nil, uint32(shard)))}
+	return &Shard{id: shard, pebble: db.pebble, importPath: importPath, shardList: &db.shardList, prefix: string(binary.BigEndian.AppendUint32(nil, uint32(shard)))}
 }
 
 // Get implements catalog.Store.
@@ -110,14 +111,14 @@ func (s *Shard) Write(position multiraft.Position, rows iter.Seq2[string, []byte
 	if err != nil {
 		return err
 	}
-	defer s.shardList.invalidate()
+	defer s.shardList.setStored(s.id, true)
 	threads.RequestAll()
 	return batch.Commit(pebble.Sync)
 }
 
 // Remove durably deletes every row of the shard.
 func (s *Shard) Remove() error {
-	defer s.shardList.invalidate()
+	defer s.shardList.setStored(s.id, false)
 	return s.pebble.DeleteRange([]byte(s.prefix), getPrefixEnd(s.prefix), pebble.Sync)
 }
 

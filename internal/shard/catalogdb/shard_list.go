@@ -9,7 +9,7 @@ import (
 )
 
 // shardList caches the result of scanShards, which decompresses a block for each shard and level.
-// Every write invalidates it after its commit.
+// Every write updates it after its commit.
 type shardList struct {
 	mutex   sync.Mutex
 	shards  []model.ShardID
@@ -20,6 +20,17 @@ func (l *shardList) invalidate() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isValid = false
+}
+
+// setStored records whether shard has rows.
+func (l *shardList) setStored(shard model.ShardID, isStored bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index, isFound := slices.BinarySearch(l.shards, shard); isStored && !isFound {
+		l.shards = slices.Insert(l.shards, index, shard)
+	} else if isFound && !isStored {
+		l.shards = slices.Delete(l.shards, index, index+1)
+	}
 }
 
 // ListShards returns the shards that have rows, in ascending order.

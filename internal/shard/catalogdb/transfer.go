@@ -75,6 +75,6 @@ func (i *Import) copyRows(table *sstable.Writer, reader *msgp.Reader, visit func
 
 // Commit atomically and durably replaces the shard's rows.
 func (i *Import) Commit() error {
-	defer i.shard.shardList.invalidate()
+	defer i.shard.shardList.setStored(i.shard.id, true)
 	return i.shard.pebble.Ingest(context.Background(), []string{i.shard.importPath})
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/tracker"
@@ -12,6 +13,8 @@ const (
 	maxRunningCheckpoints = 3
 	// retentionFactor times Config.CheckpointBytes is the most that is kept for a follower.
 	retentionFactor = 4
+	// checkpointBatchTicks separate the batches of checkpoints that time requires. A batch shares its threads and syncs.
+	checkpointBatchTicks = 30
 )
 
 // compactionState paces the checkpoints and truncations that bound the shared log.
@@ -60,7 +63,9 @@ func (n *Node) scheduleCheckpoints() {
 		}
 	}
 	c := &n.compaction
-	c.checkpointCredit, c.creditTick = min(c.checkpointCredit+(n.now-c.creditTick)*activeCount, checkpointTicks+activeCount), n.now
+	if elapsed := n.now - c.creditTick; elapsed >= checkpointBatchTicks {
+		c.checkpointCredit, c.creditTick = min(c.checkpointCredit, checkpointTicks)+min(elapsed, 2*checkpointBatchTicks)*activeCount, n.now
+	}
 	if oldest == nil || runningCount >= maxRunningCheckpoints {
 		return
 	}
@@ -79,16 +84,26 @@ func (n *Node) isIdle() bool { return n.now-n.compaction.lastEntryTick >= idleTi
 // getRetainedOffset returns the first offset that the replica or one of its followers needs.
 func (r *Replica) getRetainedOffset() uint64 {
 	offset := r.getOffsetAfter(r.checkpoint.durableIndex)
-	if r.leadership == nil || len(r.log.entries) == 0 {
+	isBehind := func(f *follower) bool { return f.acknowledgedIndex < r.checkpoint.durableIndex }
+	if r.leadership == nil || len(r.log.entries) == 0 || !slices.ContainsFunc(r.leadership.followers, isBehind) {
 		return offset
 	}
-	r.visitFollowers(func(f *follower, progress tracker.Progress) {
-		needed := r.getOffsetAfter(max(progress.Match, progress.PendingSnapshot, r.log.base.index))
-		if r.node.now-f.lastHeardTick < retentionTicks && r.node.log.endOffset-needed < retentionFactor*r.node.config.CheckpointBytes {
-			offset = min(offset, needed)
-		}
-	})
+	r.visitFollowers(func(f *follower, progress tracker.Progress) { offset = min(offset, r.getNeededOffset(f, progress)) })
 	return offset
+}
+
+// getNeededOffset returns the first offset that is kept for f, or math.MaxUint64 if there is none.
+func (r *Replica) getNeededOffset(f *follower, progress tracker.Progress) uint64 {
+	needed := r.getOffsetAfter(max(progress.Match, progress.PendingSnapshot, r.log.base.index))
+	if !r.node.isRetained(needed, f.lastHeardTick) {
+		return math.MaxUint64
+	}
+	return needed
+}
+
+// isRetained reports whether the log from offset on is kept for a follower that was last heard at lastHeardTick.
+func (n *Node) isRetained(offset, lastHeardTick uint64) bool {
+	return offset < n.log.endOffset && n.now-lastHeardTick < retentionTicks && n.log.endOffset-offset < retentionFactor*n.config.CheckpointBytes
 }
 
 // truncateLog drops the prefix of the shared log that no replica needs.
@@ -96,7 +111,7 @@ func (n *Node) truncateLog() {
 	if n.log.syncedOffset < n.compaction.statesEnd {
 		return
 	}
-	offset := n.log.endOffset
+	offset := n.getSleepersRetainedOffset()
 	for r := range n.iterateLogHolders {
 		offset = min(offset, r.getRetainedOffset())
 	}

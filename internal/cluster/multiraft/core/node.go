@@ -24,8 +24,9 @@ type Node struct {
 	tombstones      map[model.ShardID]report
 
 	// awakeReplicas do not sleep. unsavedSleepers do, and have entries that no checkpoint covers.
-	awakeReplicas   []*Replica
-	unsavedSleepers sleeperHeap
+	awakeReplicas          []*Replica
+	unsavedSleepers        sleeperHeap
+	sleepingSoleVoterCount int
 	// changedReplicas and addressedPeers have work for Flush.
 	changedReplicas []*Replica
 	addressedPeers  []*peer

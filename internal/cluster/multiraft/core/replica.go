@@ -71,18 +71,23 @@ type Status struct {
 
 // GetStatus returns the replica's current status.
 func (r *Replica) GetStatus() Status {
-	r.processReady()
-	r.creditSupports()
-	current := Status{Leader: r.leader, Term: r.log.term, Applied: r.applied, Voters: r.dispatched.Voters,
-		Learners: r.dispatched.Learners, Recovering: r.rejoin != nil || r.snapshot.isRunning}
-	current.IsVoter = r.isVoter() && !r.isExcludedByLaterEpoch() && slices.Contains(r.getLatestVoters(), r.node.config.Self)
-	if r.leadership != nil {
+	current := r.GetRole()
+	if r.creditSupports(); r.leadership != nil {
 		r.visitFollowers(func(f *follower, progress tracker.Progress) {
 			if r.isCaughtUp(f, progress) && !f.peer.isUnhealthy {
 				current.CaughtUp = append(current.CaughtUp, f.peer.id)
 			}
 		})
 	}
+	return current
+}
+
+// GetRole is GetStatus without CaughtUp, which takes most of its time.
+func (r *Replica) GetRole() Status {
+	r.processReady()
+	current := Status{Leader: r.leader, Term: r.log.term, Applied: r.applied, Voters: r.dispatched.Voters,
+		Learners: r.dispatched.Learners, Recovering: r.rejoin != nil || r.snapshot.isRunning}
+	current.IsVoter = r.isVoter() && !r.isExcludedByLaterEpoch() && slices.Contains(r.getLatestVoters(), r.node.config.Self)
 	return current
 }
 

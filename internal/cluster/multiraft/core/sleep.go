@@ -3,6 +3,7 @@ package core
 import (
 	"container/heap"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,7 +27,7 @@ const (
 	peerUnsteady peerCondition = iota
 	// peerSteady is heard and healthy, and has this node's digest.
 	peerSteady
-	// peerSilent has not been heard for retentionTicks. It may be a learner of a sleeping leader.
+	// peerSilent has not been heard for lossTimeoutTicks. It may be a learner of a sleeping leader.
 	peerSilent
 )
 
@@ -38,6 +39,8 @@ type peerSleepState struct {
 	digest, sleepingDigest, remoteDigest uint32
 	// sleeperCount sleeping replicas lead or follow the peer, and memberCount have it as a member.
 	sleeperCount, memberCount int
+	// neededOffset is the first offset that a leader needed for the silent peer when it fell asleep.
+	neededOffset uint64
 }
 
 type sleepState struct {
@@ -87,7 +90,7 @@ func (n *Node) getCondition(p *peer) peerCondition {
 	switch silentTicks := n.now - p.lastHeardTick; {
 	case !n.canLead():
 		return peerUnsteady
-	case silentTicks >= retentionTicks:
+	case silentTicks >= lossTimeoutTicks:
 		return peerSilent
 	case silentTicks <= 2*HeartbeatTicks && !p.isUnhealthy && p.sleep.remoteDigest == p.sleep.digest && p.sleep.digest != 0:
 		return peerSteady
@@ -106,7 +109,9 @@ func (n *Node) updateCondition(p *peer) {
 			}
 		}
 	}
-	p.sleep.condition = condition
+	if condition != p.sleep.condition {
+		p.sleep.condition, p.sleep.neededOffset = condition, math.MaxUint64
+	}
 }
 
 func (n *Node) updateConditions() {
@@ -125,12 +130,16 @@ func (r *Replica) canSleep() bool {
 	if r.leadership == nil {
 		return r.node.getPeer(r.leader).sleep.condition == peerSteady
 	}
-	canSleep := len(r.leadership.reads) == 0 && r.leadership.transferee == 0
+	isUnsteady := func(f *follower) bool { return f.peer.sleep.condition == peerUnsteady }
+	if l := r.leadership; len(l.reads) > 0 || l.transferee != 0 || slices.ContainsFunc(l.followers, isUnsteady) {
+		return false
+	}
+	canSleep := true
 	r.visitFollowers(func(f *follower, progress tracker.Progress) {
 		if f.peer.sleep.condition == peerSteady {
 			canSleep = canSleep && r.isCaughtUp(f, progress) && progress.Match == lastIndex
 		} else {
-			canSleep = canSleep && f.peer.sleep.condition == peerSilent && !f.isVoter && r.node.now-f.lastHeardTick >= retentionTicks
+			canSleep = canSleep && !f.isVoter
 		}
 	})
 	return canSleep
@@ -143,6 +152,11 @@ func (r *Replica) trySleep() bool {
 	}
 	if l := r.leadership; l != nil {
 		l.caughtUpIndex = r.log.commit
+		for _, f := range l.followers {
+			if p := &f.peer.sleep; p.condition == peerSilent {
+				p.neededOffset = min(p.neededOffset, r.getNeededOffset(f, r.getProgress(f.peer.id)))
+			}
+		}
 	}
 	r.sleep.isAsleep = true
 	r.countSleeper(1)
@@ -185,6 +199,9 @@ func (r *Replica) countSleeper(sign int) {
 		p.sleep.sleepingDigest += uint32(sign) * r.sleep.digest
 	}
 	r.visitMembers(func(p *peer) { p.sleep.memberCount += sign })
+	if r.isSoleVoter() {
+		r.node.sleepingSoleVoterCount += sign
+	}
 }
 
 // visitMembers visits the other voters and learners.
@@ -200,6 +217,24 @@ func (r *Replica) visitMembers(visit func(*peer)) {
 
 // CountAwakeReplicas returns the number of replicas that do not sleep.
 func (n *Node) CountAwakeReplicas() int { return len(n.awakeReplicas) }
+
+// HasSoleVoter reports whether this node is the only voter of some group.
+func (n *Node) HasSoleVoter() bool {
+	return n.sleepingSoleVoterCount > 0 || slices.ContainsFunc(n.awakeReplicas, (*Replica).isSoleVoter)
+}
+
+func (r *Replica) isSoleVoter() bool { return len(r.dispatched.Voters) == 1 && r.isVoter() }
+
+// getSleepersRetainedOffset returns the first offset that sleeping leaders keep for silent followers.
+func (n *Node) getSleepersRetainedOffset() uint64 {
+	offset := n.log.endOffset
+	for _, p := range n.peers {
+		if p.sleep.condition == peerSilent && n.isRetained(p.sleep.neededOffset, p.lastHeardTick) {
+			offset = min(offset, p.sleep.neededOffset)
+		}
+	}
+	return offset
+}
 
 // iterateLogHolders yields the awake replicas, and the sleeping one with the oldest entry that no checkpoint covers.
 func (n *Node) iterateLogHolders(yield func(*Replica) bool) {
