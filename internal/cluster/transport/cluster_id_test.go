@@ -18,7 +18,7 @@ func TestNetwork_peerOfAnotherClusterReachesOnlySeeds(t *testing.T) {
 	startNetwork := func(node model.NodeID, clusterID string) *transport.Network {
 		clusterIDs.Store(node, clusterID)
 		network, err := transport.NewNetwork(transport.Config{
-			Self: node, Secret: secret, ListenAddress: "127.0.0.1:0", Resolve: addresses.Resolve,
+			Self: node, Secret: secret, ListenAddress: "127.0.0.1:0", Resolve: addresses.Resolve, MinTimeout: transporttest.MinTimeout,
 			GetClusterID: func() string { stored, _ := clusterIDs.Load(node); return stored.(string) },
 		})
 		require.NoError(t, err)

@@ -42,7 +42,7 @@ func startFirewall(t *testing.T, address string) (firewallAddress string, dropPa
 func TestDoHTTP_endsIfAFirewallBlocksOnlyTheDialsOfOnePair(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	nodes := startTriangle(t)
+	nodes := startTriangleWithMinTimeout(t, stalledDialTimeout)
 	address, dropPackets := startFirewall(t, nodes.target.Address())
 	nodes.directAddress.Store(&address)
 	waitUntilReachable(t, nodes.target.Peer(1)) // The frame connection bypasses the firewall.

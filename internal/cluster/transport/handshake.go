@@ -58,7 +58,7 @@ func (n *Network) secureDialed(ctx context.Context, conn net.Conn, config *tls.C
 		conn.Close()
 		return nil, err
 	}
-	secured, err := performHandshake(ctx, socket.Secure(socket.Wrap(conn), config, tls.Client))
+	secured, err := n.performHandshake(ctx, socket.Secure(socket.Wrap(conn), config, tls.Client))
 	if errors.As(err, new(x509.UnknownAuthorityError)) {
 		n.hasSecretMismatch.Store(true)
 		err = fmt.Errorf("the nodes have no valid secret in common; compare their secret files: %w", err)
@@ -83,11 +83,11 @@ func (n *Network) secureAccepted(conn net.Conn) (*socket.SecureConn, error) {
 		servedHandshakes.Inc()
 		return nil, n.verifyClusterID(hello, conn)
 	}
-	return performHandshake(n.lifetime, socket.Secure(wrapped, config, tls.Server))
+	return n.performHandshake(n.lifetime, socket.Secure(wrapped, config, tls.Server))
 }
 
-func performHandshake(ctx context.Context, side *socket.SecureConn) (*socket.SecureConn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+func (n *Network) performHandshake(ctx context.Context, side *socket.SecureConn) (*socket.SecureConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, n.extendTimeout(handshakeTimeout))
 	defer cancel()
 	if err := side.HandshakeContext(ctx); err != nil {
 		side.Close()

@@ -25,9 +25,9 @@ import (
 
 const (
 	keepAliveInterval = 30 * time.Second
-	// retransmitTimeout closes a frame connection whose bytes stay unacknowledged.
-	// Otherwise TCP's exponential backoff would delay messages long after a partition ends.
-	retransmitTimeout   = 3 * time.Second
+	// unsentOutputTimeout closes a frame connection whose output stays unacknowledged or unread. It frees the responses
+	// of a caller that is gone. The watchdog detects failures, because the kernel cannot tell them from a slow reader.
+	unsentOutputTimeout = 30 * time.Second
 	acceptRetryInterval = 50 * time.Millisecond
 )
 
@@ -44,6 +44,9 @@ type Config struct {
 	// GetClusterID, if not nil, identifies the cluster of the node's data and the forced recoveries that it has stored.
 	// It returns the empty string before the node has joined a cluster.
 	GetClusterID func() string
+	// MinTimeout extends each shorter timeout of dials, handshakes and silent peers. Nodes use 0.
+	// Tests set it so that a process without CPU time does not count as a failed peer.
+	MinTimeout time.Duration
 }
 
 // Network connects a node to the others through one port with mutual TLS.
@@ -109,6 +112,10 @@ func NewNetwork(config Config) (*Network, error) {
 	checkTargetMethod.Handle(n.mux, n.handleCheckTarget)
 	pingMethod.HandleInline(n.mux, func(*msgp.Raw) *msgp.Raw { return nil })
 	return n, nil
+}
+
+func (n *Network) extendTimeout(timeout time.Duration) time.Duration {
+	return max(timeout, n.config.MinTimeout)
 }
 
 // Self returns this node's id.
@@ -205,13 +212,13 @@ func (n *Network) newConn() *Conn {
 }
 
 func (n *Network) startConn(conn *Conn, stream *socket.SecureConn, remote model.NodeID) {
-	// The option only shortens recovery, so a failure to set it is ignored.
+	// The option only frees memory earlier, so a failure to set it is ignored.
 	_ = stream.GetSocket().Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmitTimeout.Milliseconds()))
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unsentOutputTimeout.Milliseconds()))
 	})
 	openConnections.Inc()
 	context.AfterFunc(conn.lifetime, openConnections.Dec)
-	conn.startWatched(stream, func(payload []byte) {
+	conn.startWatched(stream, n.config.MinTimeout, func(payload []byte) {
 		if receive := n.onMessage.Load(); receive != nil {
 			(*receive)(remote, payload)
 		}

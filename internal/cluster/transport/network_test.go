@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -112,8 +111,6 @@ func TestCall_concurrentCallsInBothDirectionsGetTheirOwnResponses(t *testing.T) 
 	var group errgroup.Group
 	for caller := range 32 {
 		group.Go(func() error {
-			// The callers dial concurrently in both directions. A call does not wait for a slow handshake.
-			assert.Eventually(t, func() bool { return callEcho(t, endpoints[caller%4]) == nil }, time.Minute, time.Millisecond)
 			for shift := range 22 {
 				expected := bytes.Repeat([]byte{byte(caller)}, 1<<shift-1)
 				response, err := echoMethod.Call(t.Context(), endpoints[caller%4], &model.Segment{Inline: expected})
@@ -128,6 +125,22 @@ func TestCall_concurrentCallsInBothDirectionsGetTheirOwnResponses(t *testing.T) 
 		})
 	}
 	require.NoError(t, group.Wait())
+}
+
+func TestCall_slowReaderKeepsItsConnection(t *testing.T) {
+	prerequisite.SkipIfShort(t)
+	t.Parallel()
+	_, client, server := startPair(t)
+	// The reader stops while a response that exceeds the socket buffers is being sent.
+	client.OnMessage(func(model.NodeID, []byte) { time.Sleep(5 * time.Second) })
+	expected := make([]byte, 16<<20)
+	blockMethod.Handle(server.Mux(), func(context.Context, *model.Segment) (*model.Segment, error) {
+		server.Send(1, []byte{0})
+		return &model.Segment{Inline: expected}, nil
+	})
+	response, err := blockMethod.Call(t.Context(), client.Peer(2), &model.Segment{})
+	require.NoError(t, err)
+	require.Len(t, response.Inline, len(expected))
 }
 
 func TestCall_preservesHandlerError(t *testing.T) {
@@ -150,7 +163,10 @@ func TestCall_oversizedRequestLeavesConnectionUsable(t *testing.T) {
 func TestCall_slowHandlerRunsUntilCallerDeadline(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	_, client, server := startPair(t)
+	cluster := &transporttest.Cluster{DetectsSilence: true}
+	client, server := cluster.StartNetwork(t, 1), cluster.StartNetwork(t, 2)
+	echoMethod.Handle(server.Mux(), echoSegment)
+	waitUntilReachable(t, client.Peer(2))
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	result, ended := startBlockedCall(ctx, client, server)
@@ -174,9 +190,12 @@ func TestCall_stoppedPeerFailsAndRestartedPeerAnswers(t *testing.T) {
 func TestNetwork_silentPeerFailsCallsAndStreams(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	cluster, client, server := startPair(t)
+	cluster := &transporttest.Cluster{DetectsSilence: true}
+	client, server := cluster.StartNetwork(t, 1), cluster.StartNetwork(t, 2)
+	echoMethod.Handle(server.Mux(), echoSegment)
 	address, pause := startProxy(t, server.Address())
 	cluster.SetAddress(2, address)
+	waitUntilReachable(t, client.Peer(2))
 	server.HandleHTTP("/stream", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.(http.Flusher).Flush()
 		<-r.Context().Done()
@@ -201,7 +220,7 @@ func TestNetwork_rejectsWrongSecretAndWrongNode(t *testing.T) {
 	require.ErrorContains(t, callEcho(t, client.Peer(3)), "certificate is valid for 2.")
 
 	nonMember, err := transport.NewNetwork(transport.Config{
-		Self: 4, Secret: []byte("another secret"), ListenAddress: "127.0.0.1:0", Resolve: cluster.Resolve,
+		Self: 4, Secret: []byte("another secret"), ListenAddress: "127.0.0.1:0", Resolve: cluster.Resolve, MinTimeout: transporttest.MinTimeout,
 	})
 	require.NoError(t, err)
 	defer nonMember.Close()

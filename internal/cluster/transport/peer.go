@@ -113,7 +113,7 @@ func (p *peer) waitForLink(ctx context.Context) (*link, error) {
 		return latest, nil
 	}
 	cause := context.Cause(current.conn.lifetime)
-	if cause == nil && p.id != 0 && current.waitDuration == dialWait {
+	if cause == nil && p.id != 0 && current.waitDuration != probeWait {
 		return nil, fmt.Errorf("connect to node %v: %w", p.id, ErrConnecting)
 	}
 	cause = cmp.Or(cause, ctx.Err(), context.DeadlineExceeded)
@@ -173,7 +173,7 @@ func (p *peer) getLink() *link {
 func (p *peer) startDial(isSuspected bool) *link {
 	next := &link{
 		conn: p.network.newConn(), number: lastLinkNumber.Add(1),
-		dialEnded: make(chan struct{}), dialStart: time.Now(), waitDuration: dialWait,
+		dialEnded: make(chan struct{}), dialStart: time.Now(), waitDuration: p.network.extendTimeout(dialWait),
 	}
 	if isSuspected {
 		next.waitDuration = probeWait
@@ -181,9 +181,9 @@ func (p *peer) startDial(isSuspected bool) *link {
 	go func() {
 		defer close(next.dialEnded)
 		// A peer that has accepted the socket is reachable, and a relay would only add to its handshakes.
-		relayTimer := time.AfterFunc(relayDelay, p.startRelayDial)
+		relayTimer := time.AfterFunc(p.network.extendTimeout(relayDelay), p.startRelayDial)
 		defer relayTimer.Stop()
-		defer time.AfterFunc(dialWait, func() { p.preferAccepted(next) }).Stop()
+		defer time.AfterFunc(p.network.extendTimeout(dialWait), func() { p.preferAccepted(next) }).Stop()
 		to := destination{node: p.id, seedAddress: p.seedAddress}
 		stream, err := p.network.dialWithProgress(next.conn.lifetime, to, protocolFrames, func() { relayTimer.Stop() })
 		if err != nil {

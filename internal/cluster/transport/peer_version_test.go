@@ -15,7 +15,7 @@ func TestNetwork_peerBelowClusterVersionReachesOnlySeeds(t *testing.T) {
 	addresses, secret := &transporttest.Cluster{}, []byte(rand.Text())
 	startNetwork := func(node model.NodeID, version model.ClusterVersion) *transport.Network {
 		network, err := transport.NewNetwork(transport.Config{
-			Self: node, Secret: secret, ListenAddress: "127.0.0.1:0", Resolve: addresses.Resolve,
+			Self: node, Secret: secret, ListenAddress: "127.0.0.1:0", Resolve: addresses.Resolve, MinTimeout: transporttest.MinTimeout,
 			GetClusterVersion: func() model.ClusterVersion { return version },
 		})
 		require.NoError(t, err)

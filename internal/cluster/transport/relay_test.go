@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/prerequisite"
@@ -28,7 +29,14 @@ type triangle struct {
 	relayDialCount atomic.Int32
 }
 
+// stalledDialTimeout is the transport.Config.MinTimeout of a test that waits for the timeout of a direct dial.
+const stalledDialTimeout = 10 * time.Second
+
 func startTriangle(t *testing.T) *triangle {
+	return startTriangleWithMinTimeout(t, transporttest.MinTimeout)
+}
+
+func startTriangleWithMinTimeout(t *testing.T, minTimeout time.Duration) *triangle {
 	nodes, networks := &triangle{}, map[model.NodeID]*transport.Network{}
 	for self := model.NodeID(1); self <= 3; self++ {
 		resolve := func(node model.NodeID) (string, bool) {
@@ -39,7 +47,9 @@ func startTriangle(t *testing.T) *triangle {
 			}
 			return networks[node].Address(), true
 		}
-		network, err := transport.NewNetwork(transport.Config{Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: resolve})
+		network, err := transport.NewNetwork(transport.Config{
+			Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: resolve, MinTimeout: minTimeout,
+		})
 		require.NoError(t, err)
 		t.Cleanup(network.Close)
 		echoMethod.Handle(network.Mux(), echoSegment)
@@ -80,7 +90,7 @@ func startResettingListener(t *testing.T) string {
 func TestNetwork_relaysAroundSilentLink(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	nodes := startTriangle(t)
+	nodes := startTriangleWithMinTimeout(t, 0)
 	address, pause := startProxy(t, nodes.target.Address())
 	nodes.directAddress.Store(&address)
 	waitUntilReachable(t, nodes.caller.Peer(2))
@@ -235,7 +245,7 @@ func TestDoHTTP_failsIfAFirewallHidesTheAbortByAFaultyNode(t *testing.T) {
 func TestDoHTTP_endsIfAProxyStopsForwardingOnlyTheDialsOfOnePair(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	nodes := startTriangle(t)
+	nodes := startTriangleWithMinTimeout(t, stalledDialTimeout)
 	result := nodes.startStreamBehindFirewall(t)
 	require.Eventually(t, func() bool { return len(result) > 0 }, time.Minute, 10*time.Millisecond)
 	require.Equal(t, status.OutcomeUnknown, status.GetCode(<-result))
@@ -275,7 +285,7 @@ func TestDoHTTP_endsTheHandlerOfAStalledResponse(t *testing.T) {
 	_, err := io.Copy(io.Discard, body)
 	require.Error(t, err)
 	require.NoError(t, body.Close())
-	require.Eventually(t, hasHandlerReturned, 30*time.Second, 10*time.Millisecond)
+	require.Eventually(t, hasHandlerReturned, time.Minute, 10*time.Millisecond)
 }
 
 func TestDoHTTP_endsTheHandlerOfAResponseThatIsClosedBeforeItsStallIsDetected(t *testing.T) {
@@ -324,7 +334,7 @@ func TestDoHTTP_keepsTheStreamsOfSlowHandlersAndReaders(t *testing.T) {
 func TestNetwork_dialsNoRelayForSlowHandshake(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	nodes := startTriangle(t)
+	nodes := startTriangleWithMinTimeout(t, 0)
 	address, pause := startProxy(t, nodes.target.Address())
 	nodes.directAddress.Store(&address)
 	pause.Lock()

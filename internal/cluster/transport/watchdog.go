@@ -24,6 +24,8 @@ var errSilentPeer = fmt.Errorf("peer does not answer pings: %w", os.ErrDeadlineE
 // however long, is one tick.
 type silenceDetector struct {
 	silentTicks int
+	// minTicks is a lower bound of the limit.
+	minTicks int
 	// extraTicks is added to the limit until remainingTicks more ticks have passed.
 	extraTicks, remainingTicks int
 }
@@ -32,7 +34,7 @@ type silenceDetector struct {
 func (d *silenceDetector) recordTick(received bool) (failed bool) {
 	if !received {
 		d.silentTicks++
-		return d.silentTicks >= min(minSilentTicks+d.extraTicks, maxSilentTicks)
+		return d.silentTicks >= max(d.minTicks, min(minSilentTicks+d.extraTicks, maxSilentTicks))
 	}
 	// The first silent tick only sends the ping; later ones measure the peer's delay.
 	if extra := 3 * (d.silentTicks - 1); extra >= d.extraTicks {
@@ -58,9 +60,10 @@ type watchdog struct {
 }
 
 // startWatched starts a connection to another node.
-func (c *Conn) startWatched(stream *socket.SecureConn, onMessage func(payload []byte)) {
+func (c *Conn) startWatched(stream *socket.SecureConn, minTimeout time.Duration, onMessage func(payload []byte)) {
 	c.mutex.Lock()
 	c.watchdog, c.onMessage = &watchdog{socket: stream.GetSocket()}, onMessage
+	c.watchdog.minTicks = int(minTimeout / watchdogInterval)
 	c.mutex.Unlock()
 	c.start(stream)
 }
@@ -105,6 +108,7 @@ func (c *Conn) armWatchdogLocked() {
 func (c *Conn) checkLiveness() {
 	if c.advanceWatchdog() {
 		silentPeers.Inc()
+		c.watchdog.socket.SetResetOnClose(true) // The queued output must not arrive after the fault has ended.
 		c.closeWithCause(errSilentPeer)
 	}
 }

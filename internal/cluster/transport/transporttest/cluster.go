@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,11 +16,17 @@ import (
 	"gitfleet/internal/model"
 )
 
+// MinTimeout is the transport.Config.MinTimeout of a test in which no peer becomes silent.
+const MinTimeout = 2 * time.Minute
+
 // Cluster is a set of networks that resolve each other. It is also a model.Directory
 // with one data shard. The zero value is an empty cluster.
 type Cluster struct {
 	// Replicas is the result of GetReplicas for every shard.
 	Replicas []model.NodeID
+	// DetectsSilence gives the networks the timeouts of a real node, which also expire on a starved machine.
+	// Without it, they have MinTimeout. A closed network fails its calls at once in both cases.
+	DetectsSilence bool
 
 	mutex     sync.Mutex
 	secret    []byte
@@ -29,9 +36,11 @@ type Cluster struct {
 // StartNetwork starts a serving network on a free port, and closes it when the test ends.
 // Starting a node again replaces its address.
 func (c *Cluster) StartNetwork(t testing.TB, node model.NodeID) *transport.Network {
-	network, err := transport.NewNetwork(transport.Config{
-		Self: node, Secret: c.getSecret(), ListenAddress: "127.0.0.1:0", Resolve: c.Resolve,
-	})
+	config := transport.Config{Self: node, Secret: c.getSecret(), ListenAddress: "127.0.0.1:0", Resolve: c.Resolve}
+	if !c.DetectsSilence {
+		config.MinTimeout = MinTimeout
+	}
+	network, err := transport.NewNetwork(config)
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	network.Serve()
