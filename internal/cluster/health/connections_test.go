@@ -34,7 +34,9 @@ func startProbesBehind(t *testing.T, initialRule *firewall) (probes []*Connectio
 			}
 			return addresses.Resolve(node)
 		}
-		network, err := transport.NewNetwork(transport.Config{Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: resolve})
+		network, err := transport.NewNetwork(transport.Config{
+			Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: resolve, MinTimeout: transporttest.MinTimeout,
+		})
 		require.NoError(t, err)
 		t.Cleanup(network.Close)
 		probes = append(probes, StartConnectionProbe(t.Context(), network))

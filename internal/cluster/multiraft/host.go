@@ -58,6 +58,9 @@ type Config struct {
 	OnLiveness func(node model.NodeID, live bool)
 	// CheckpointBytes is the size around which checkpoints keep the shared log.
 	CheckpointBytes int64
+	// MinResignationTimeout extends the time after which a leader with a silent quorum or a stalled log steps down.
+	// Nodes use 0. Tests set it so that a starved goroutine or a slow disk does not end a term.
+	MinResignationTimeout time.Duration
 }
 
 // Host runs the Raft groups of one node. It is safe for concurrent use.
@@ -111,7 +114,8 @@ func Open(config Config) (*Host, error) {
 	_, endOffset := log.GetRange()
 	h.node = core.NewNode(core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,
-		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes, BusyEntryCount: busyEntryCount})
+		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes, BusyEntryCount: busyEntryCount,
+		MinResignationTicks: uint64(config.MinResignationTimeout / core.TickInterval)})
 	h.executor.flush = h.flushNode
 	h.applicationPool = idlepool.New((*application).runTasks)
 	h.ctx, h.cancel = context.WithCancel(context.Background())

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
@@ -25,7 +26,7 @@ func startService(t *testing.T, name string, seeds ...string) *Service {
 	self, dataDirectory := model.NewNodeID(name), t.TempDir()
 	directory := openTestDirectory(t, dataDirectory, self)
 	network, err := transport.NewNetwork(transport.Config{
-		Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: directory.ResolveAddress,
+		Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: directory.ResolveAddress, MinTimeout: transporttest.MinTimeout,
 	})
 	require.NoError(t, err)
 	receiver := NewReceiver(directory, network)

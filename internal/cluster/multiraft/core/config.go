@@ -75,6 +75,8 @@ type Config struct {
 	MaxMessageBytes uint64
 	// BusyEntryCount entries in one tick make the node defer appends during the next; 0 means never.
 	BusyEntryCount int
+	// MinResignationTicks extends quorumTimeoutTicks and stallTimeoutTicks.
+	MinResignationTicks uint64
 }
 
 // Log is the log that all groups of a node share; see wal.Log. The driver syncs it in the

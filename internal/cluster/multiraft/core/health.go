@@ -36,7 +36,9 @@ func (n *Node) SetHealthy(isHealthy bool) {
 }
 
 // isLogStalled reports whether the disk is hung, full or failing.
-func (n *Node) isLogStalled() bool { return n.now-n.lastSyncTick >= stallTimeoutTicks }
+func (n *Node) isLogStalled() bool {
+	return n.now-n.lastSyncTick >= max(stallTimeoutTicks, n.config.MinResignationTicks)
+}
 
 func (n *Node) isLogSlow() bool { return n.now-n.lastSlowSyncTick < slowLogTicks }
 

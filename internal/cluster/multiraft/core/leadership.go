@@ -155,7 +155,8 @@ func (r *Replica) getServingTerm() uint64 {
 }
 
 func (r *Replica) tickLeader() {
-	if !r.hasQuorum(func(f *follower) bool { return r.node.now-f.lastHeardTick < quorumTimeoutTicks }) {
+	timeoutTicks := max(quorumTimeoutTicks, r.node.config.MinResignationTicks)
+	if !r.hasQuorum(func(f *follower) bool { return r.node.now-f.lastHeardTick < timeoutTicks }) {
 		r.node.config.Logger.Warn("leader lost its quorum", "shard", r.shard, "term", r.log.term)
 		r.restartRaft()
 		return
