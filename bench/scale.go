@@ -11,7 +11,7 @@ import (
 	"gitfleet/bench/scenario"
 )
 
-// listScaleCommands returns the commands that docs/scale.md uses on many machines.
+// listScaleCommands returns the commands that docs/scale.md uses.
 func listScaleCommands() []*cobra.Command {
 	controlPlane := scenario.ControlPlane{RepositoryCount: 50}
 	var recovery scenario.Recovery
@@ -22,6 +22,7 @@ func listScaleCommands() []*cobra.Command {
 		newScenarioCommand("recovery", "The time from --start-at until every node and shard serves", &recovery, func(flags *pflag.FlagSet) {
 			flags.DurationVar(&recovery.Timeout, "duration", 2*time.Minute, "how long to wait")
 		}),
+		newRepairCommand(),
 		newEchoCommand(),
 	}
 }

@@ -35,14 +35,17 @@ type Node struct {
 	ID  string `json:"id"`
 	URL string `json:"url"`
 	// PID leads the node's process group. It is 0 for a node on another machine.
-	PID           int    `json:"pid"`
-	LogPath       string `json:"log_file,omitempty"`
-	DataDirectory string `json:"data_dir,omitempty"`
+	PID           int      `json:"pid"`
+	LogPath       string   `json:"log_file,omitempty"`
+	DataDirectory string   `json:"data_dir,omitempty"`
+	Command       []string `json:"command,omitempty"`
 	// Endpoint is set by Deployment.Resolve.
 	Endpoint *gitclient.Endpoint `json:"-"`
 
 	// excludedUntil is in Unix nanoseconds.
 	excludedUntil atomic.Int64
+	// environment is set by Kill.
+	environment []string
 }
 
 // ReadClusterFile loads the cluster.json of a cluster on this machine.
