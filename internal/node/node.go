@@ -218,7 +218,7 @@ func (n *node) openShards() (err error) {
 	disk := diskspace.NewMonitor(n.config.DataDirectory)
 	n.replicas, err = replica.Open(replica.Config{
 		DataDirectory: n.config.DataDirectory, Network: n.network, Directory: n.directory, Workers: n.workers, Extents: n.extents, Disk: disk,
-		OnSlowDatabaseCall: n.fileProbe.RequestRead,
+		OnSlowDatabaseCall: n.fileProbe.RequestRead, KeepsBase: n.directory.KeepsBase,
 	})
 	if err != nil {
 		return err

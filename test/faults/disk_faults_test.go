@@ -184,7 +184,7 @@ func (h *harness) startSyncDelay(delay string, nodes ...*testcluster.Node) (endD
 		require.NoError(h.t, os.WriteFile(path, []byte(delay), 0o600))
 		paths = append(paths, path)
 	}
-	stopTrace := h.traceSyncs([]string{"--inject=fsync,fdatasync:delay_enter=" + delay}, nodes...)
+	stopTrace := h.traceSyncs([]string{"--inject=fsync,fdatasync,syncfs:delay_enter=" + delay}, nodes...)
 	return func() {
 		stopTrace()
 		for index, path := range paths {
@@ -197,7 +197,7 @@ func (h *harness) startSyncDelay(delay string, nodes ...*testcluster.Node) (endD
 
 // traceSyncs attaches strace with options to nodes and their workers, until stopTrace is called.
 func (h *harness) traceSyncs(options []string, nodes ...*testcluster.Node) (stopTrace func()) {
-	command := exec.CommandContext(h.t.Context(), "strace", append(options, "-f", "-qq", "-o", os.DevNull, "--trace=fsync,fdatasync,io_getevents")...)
+	command := exec.CommandContext(h.t.Context(), "strace", append(options, "-f", "-qq", "-o", os.DevNull, "--trace=fsync,fdatasync,syncfs,io_getevents")...)
 	for _, node := range nodes {
 		for _, pid := range append(listWorkers(node), node.PID) {
 			command.Args = append(command.Args, "-p", strconv.Itoa(pid))

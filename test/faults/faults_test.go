@@ -86,6 +86,9 @@ var faults = map[string]func(*harness){
 	"clock-behind":        stepOwnerClock(-1),
 	"clock-ahead":         stepOwnerClock(1),
 	"clock-and-failover":  (*harness).stepClockDuringFailover,
+	"torn-snapshot":       (*harness).cutPowerDuringSnapshot,
+	"return-with-bases":   (*harness).returnWithBases,
+	"unverified-voter":    (*harness).serveUnverified,
 	"combined":            (*harness).combineFaults,
 }
 

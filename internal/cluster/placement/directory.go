@@ -38,6 +38,8 @@ type Directory struct {
 	keys *keyring.Watcher
 	// clock is nil without OpenClock.
 	clock *clock.Clock
+	// baseTimes maps a model.ShardID to the time since which KeepsBase has kept its files.
+	baseTimes sync.Map
 
 	// mutex serializes changes of view and guards announced.
 	mutex sync.Mutex

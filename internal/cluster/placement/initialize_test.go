@@ -31,6 +31,8 @@ func (*noDataShards) IsComplete(model.ShardID) bool { return true }
 
 func (*noDataShards) IsStalled(model.ShardID) bool { return false }
 
+func (*noDataShards) IsUnverified(model.ShardID) bool { return false }
+
 func (*noDataShards) GetCopyProgress(model.ShardID) (uint64, uint64) { return 0, 0 }
 
 func (*noDataShards) GetExtentChangeIndex(model.ShardID) uint64 { return 0 }

@@ -67,10 +67,11 @@ func (s *Service) haveReplicasRejoined(view *mapView) bool {
 }
 
 // hasCopiedExtents reports whether the local replica has had every extent that it can obtain. It
-// stays true, because under load some replica is always copying the newest pack.
+// stays true, because under load some replica is always copying the newest pack. It does not wait for the
+// scan of the databases, because each use of one checks it against the catalog.
 func (s *Service) hasCopiedExtents(shard model.ShardID) bool {
 	_, hasCopied := s.synchronizedShards.Load(shard)
-	if !hasCopied && (s.hasAllExtents(shard) || s.isStalled(shard) || s.hasCopiedEarlierExtents(shard, time.Now())) {
+	if !hasCopied && (s.hasAllExtents(shard) || s.Shards.IsUnverified(shard) || s.isStalled(shard) || s.hasCopiedEarlierExtents(shard, time.Now())) {
 		s.synchronizedShards.Store(shard, nil)
 		return true
 	}

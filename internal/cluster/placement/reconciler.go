@@ -73,7 +73,7 @@ func (s *Service) openOrphanedShards(ctx context.Context, view *mapView) {
 	}
 	s.orphanCheckTime = time.Now()
 	for _, shard := range s.Shards.ListStoredShards() {
-		if int(shard) < len(view.Shards) {
+		if int(shard) < len(view.Shards) && !s.Directory.KeepsBase(shard, view.GetShardEpoch(shard)) {
 			s.startJoin(ctx, shard)
 		}
 	}

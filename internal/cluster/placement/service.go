@@ -26,6 +26,8 @@ type DataShards interface {
 	IsComplete(shard model.ShardID) bool
 	// IsStalled reports whether the local replica lacks extents and cannot obtain any of them.
 	IsStalled(shard model.ShardID) bool
+	// IsUnverified reports whether the local replica has every extent, and has found no fault in a running check of its databases.
+	IsUnverified(shard model.ShardID) bool
 	// GetCopyProgress returns the applied index of the local replica. Unless completeIndex is 0, the replica
 	// lacks only extents that were published after completeIndex.
 	GetCopyProgress(shard model.ShardID) (appliedIndex, completeIndex uint64)

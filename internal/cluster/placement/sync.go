@@ -121,7 +121,8 @@ func (s *Service) isEveryPeerUnreachable() bool {
 // another replica that is down, or for extents that only such a replica has.
 func (s *Service) isMoveWaiting(shard *plan.Shard, state multiraft.Status) bool {
 	if state.Leader != s.self {
-		return state.IsVoter && state.Leader == 0
+		// A node that returns after its repair still takes itself for a voter.
+		return state.IsVoter && state.Leader == 0 && shard.HasHolder(s.self) && !slices.Contains(shard.Joining, s.self)
 	}
 	isAbsent := func(node model.NodeID) bool { return !slices.Contains(state.Voters, node) }
 	return shard.IsMoving() && !slices.ContainsFunc(shard.Joining, isAbsent) && (slices.ContainsFunc(shard.Replicas, isAbsent) || s.isStalled(shard.ID))

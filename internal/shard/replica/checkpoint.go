@@ -58,6 +58,9 @@ func (r *Replica) runEarlyCheckpoint() time.Duration {
 func (r *Replica) writeCheckpoint(ctx context.Context, position multiraft.Position, checkpoint *catalog.Checkpoint) error {
 	r.checkpointMutex.Lock()
 	defer r.checkpointMutex.Unlock()
+	if err := r.removeBaseDatabases(); err != nil {
+		return err
+	}
 	for _, id := range checkpoint.Released {
 		if err := r.removeDatabase(id); err != nil {
 			return err

@@ -26,6 +26,12 @@ func (s *Store) IsStalled(shard model.ShardID) bool {
 	return err == nil && report.IsStalled
 }
 
+// IsUnverified returns Status.IsUnverified of this node's replica of shard.
+func (s *Store) IsUnverified(shard model.ShardID) bool {
+	report, err := s.getReplicaStatus(context.Background(), &shard)
+	return err == nil && report.IsUnverified
+}
+
 // GetCopyProgress returns Status.AppliedIndex and Status.CompleteIndex of this node's replica of shard.
 func (s *Store) GetCopyProgress(shard model.ShardID) (appliedIndex, completeIndex uint64) {
 	report, err := s.getReplicaStatus(context.Background(), &shard)
@@ -70,12 +76,13 @@ func (s *Store) getReplicaStatus(_ context.Context, shard *model.ShardID) (*Stat
 		return report, err
 	}
 	missing = slices.DeleteFunc(missing, func(extent uncheckedExtent) bool { return s.config.Extents.Has(extent.Extent.ID) })
-	report.Complete = len(missing) == 0 && !databaseScan.isIncomplete
-	if report.Complete && len(damaged) > 0 {
+	hasExtents := len(missing) == 0
+	if hasExtents && len(damaged) > 0 {
 		err = r.VisitExtents(nil, func(extent catalog.PublishedExtent) {
-			report.Complete = report.Complete && (extent.IsLost || !damaged[extent.Extent.ID])
+			hasExtents = hasExtents && (extent.IsLost || !damaged[extent.Extent.ID])
 		})
 	}
+	report.Complete, report.IsUnverified = hasExtents && !databaseScan.isIncomplete, hasExtents && databaseScan.isUnverified
 	if !report.Complete && !databaseScan.isIncomplete && !report.IsDiskFull {
 		report.CompleteIndex = findCompleteIndex(missing, damaged)
 	}

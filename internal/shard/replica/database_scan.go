@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/threads"
 	"gitfleet/internal/worker/repodb"
@@ -19,12 +21,16 @@ import (
 const (
 	databaseScanInterval = time.Hour
 	databasePageSize     = 256
+	// maxConcurrentDatabaseScans pages of a node are compared with its files at once.
+	maxConcurrentDatabaseScans = 16
 )
 
 // databaseScanState is the result of the scans of the current catalog.
 type databaseScanState struct {
 	// isIncomplete is set until a scan has found or copied every database that some replica has.
-	isIncomplete    bool
+	isIncomplete bool
+	// isUnverified is set from the loading of a checkpoint until its scan ends or finds a fault.
+	isUnverified    bool
 	failedScanCount int
 }
 
@@ -64,7 +70,11 @@ func (r *Replica) scanDatabases() error {
 	if err != nil {
 		return err
 	}
-	err = r.visitDatabases(func(*model.Repository) bool { return true }, r.copyDatabaseIfMissing)
+	hasCollections := false
+	err = r.visitDatabasePages(func(repository *model.Repository) bool {
+		hasCollections = hasCollections || repository.State.Collected.End > 0
+		return true
+	}, r.scanDatabasePage)
 	r.mutex.Lock()
 	isCurrent := r.catalog == scanned && r.catalog.GetPinRebuild().Epoch == epoch
 	if isCurrent && err == nil {
@@ -73,6 +83,9 @@ func (r *Replica) scanDatabases() error {
 		r.databaseScan = databaseScanState{isIncomplete: true, failedScanCount: r.databaseScan.failedScanCount + 1}
 	}
 	r.mutex.Unlock()
+	if err == nil && !hasCollections {
+		return nil
+	}
 	isCollected := func(repository *model.Repository) bool { return repository.State.Collected.End > 0 }
 	return cmp.Or(err, r.visitDatabases(isCollected, func(ctx context.Context, stored model.LayerID) error {
 		r.shrinkDatabase(ctx, stored)
@@ -80,10 +93,41 @@ func (r *Replica) scanDatabases() error {
 	}))
 }
 
+// scanDatabasePage reads the files under a slot of the node, and releases that before it waits for peers.
+func (r *Replica) scanDatabasePage(page []model.LayerID) error {
+	failpoint.WaitIfHeld(failpoint.DatabaseScan)
+	if err := r.store.databaseScanSlots.Acquire(r.ctx, 1); err != nil {
+		return err
+	}
+	page = slices.DeleteFunc(page, func(stored model.LayerID) bool {
+		return waitForRepairCPU(r.ctx, databaseReadCost, 0) == nil && r.checkStoredDatabase(r.ctx, stored) == nil
+	})
+	r.store.databaseScanSlots.Release(1)
+	if len(page) > 0 {
+		r.mutex.Lock()
+		r.databaseScan.isUnverified = false
+		r.mutex.Unlock()
+	}
+	return r.visitPage(page, r.copyDatabaseIfMissing)
+}
+
 // visitDatabases calls visit concurrently for each selected repository that may have a database, and returns the first error.
 func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit func(context.Context, model.LayerID) error) error {
+	return r.visitDatabasePages(isSelected, func(page []model.LayerID) error { return r.visitPage(page, visit) })
+}
+
+func (r *Replica) visitPage(page []model.LayerID, visit func(context.Context, model.LayerID) error) error {
 	var group errgroup.Group
 	group.SetLimit(databaseCopyConcurrency)
+	for _, stored := range page {
+		threads.RequestAll()
+		group.Go(func() error { return visit(r.ctx, stored) })
+	}
+	return group.Wait()
+}
+
+// visitDatabasePages continues after an error of visit, and returns the first.
+func (r *Replica) visitDatabasePages(isSelected func(*model.Repository) bool, visit func([]model.LayerID) error) (failure error) {
 	for lastID := (model.RepoID{}); ; {
 		var page []model.LayerID
 		rowCount, err := QueryCatalog(r, func(c *catalog.Catalog) (rowCount int) {
@@ -99,12 +143,11 @@ func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit 
 			}
 			return rowCount
 		})
-		for _, stored := range page {
-			threads.RequestAll()
-			group.Go(func() error { return visit(r.ctx, stored) })
+		if len(page) > 0 {
+			failure = cmp.Or(failure, visit(page))
 		}
 		if rowCount < databasePageSize {
-			return cmp.Or(group.Wait(), err)
+			return cmp.Or(failure, err)
 		}
 	}
 }

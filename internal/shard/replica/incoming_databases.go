@@ -34,6 +34,17 @@ func (r *Replica) getIncomingRoot() string {
 // getIncomingDirectory returns a directory with the layout of a data directory.
 func (r *Replica) getIncomingDirectory() string { return filepath.Join(r.getIncomingRoot(), "copies") }
 
+// createIncomingDirectory leaves its sync to copyDatabases.
+func (r *Replica) createIncomingDirectory() error {
+	return os.MkdirAll(repodb.GetShardDirectory(r.getIncomingDirectory(), r.id), 0o700)
+}
+
+// hasIncomingDirectory is false if no fetch has needed one. Its users report any other failure.
+func (r *Replica) hasIncomingDirectory() bool {
+	_, err := os.Lstat(repodb.GetShardDirectory(r.getIncomingDirectory(), r.id))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 func (r *Replica) getSealedDirectory(index uint64) string {
 	return repodb.GetSealedDirectory(r.config.DataDirectory, r.id, index)
 }
@@ -41,6 +52,9 @@ func (r *Replica) getSealedDirectory(index uint64) string {
 // sealIncomingDatabases durably assigns the incoming copies of databases to the checkpoint at index.
 func (r *Replica) sealIncomingDatabases(databases []model.LayerID, index uint64) error {
 	sealed := r.getSealedDirectory(index)
+	if !r.hasIncomingDirectory() {
+		return os.RemoveAll(sealed)
+	}
 	if err := errors.Join(r.removeUnlistedFiles(r.getIncomingDirectory(), databases), os.RemoveAll(sealed)); err != nil {
 		return err
 	}

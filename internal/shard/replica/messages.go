@@ -26,6 +26,9 @@ type Status struct {
 	CompleteIndex uint64
 	// IsStalled is set if the replica is not complete, and has repeatedly failed to copy each missing file.
 	IsStalled bool
+	// IsUnverified is set if the replica is not complete only because it has not compared all its databases with the
+	// catalog since it loaded that. Releases that do not support cluster version 5 omit it.
+	IsUnverified bool
 	// IsDiskFull is set if the replica may lack the space to become complete.
 	IsDiskFull bool
 }

@@ -168,9 +168,9 @@ func (z *PullExtentCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "AppliedIndex"
-	o = append(o, 0x85, 0xac, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = append(o, 0x86, 0xac, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64, 0x49, 0x6e, 0x64, 0x65, 0x78)
 	o = msgp.AppendUint64(o, z.AppliedIndex)
 	// string "Complete"
 	o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
@@ -181,6 +181,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsStalled"
 	o = append(o, 0xa9, 0x49, 0x73, 0x53, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsStalled)
+	// string "IsUnverified"
+	o = append(o, 0xac, 0x49, 0x73, 0x55, 0x6e, 0x76, 0x65, 0x72, 0x69, 0x66, 0x69, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsUnverified)
 	// string "IsDiskFull"
 	o = append(o, 0xaa, 0x49, 0x73, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x75, 0x6c, 0x6c)
 	o = msgp.AppendBool(o, z.IsDiskFull)
@@ -229,6 +232,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsStalled")
 				return
 			}
+		case "IsUnverified":
+			z.IsUnverified, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsUnverified")
+				return
+			}
 		case "IsDiskFull":
 			z.IsDiskFull, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -249,6 +258,6 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + 13 + msgp.Uint64Size + 9 + msgp.BoolSize + 14 + msgp.Uint64Size + 10 + msgp.BoolSize + 11 + msgp.BoolSize
+	s = 1 + 13 + msgp.Uint64Size + 9 + msgp.BoolSize + 14 + msgp.Uint64Size + 10 + msgp.BoolSize + 13 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -68,6 +69,8 @@ type Replica struct {
 	incomingCleanup wait.Task
 	// haveDeltasFilledDisk is guarded by fetchMutex. It is reset when a fetch succeeds.
 	haveDeltasFilledDisk bool
+	// mayHaveBase is false if only checkpoints have written to the shard's directory since removeBaseDatabases.
+	mayHaveBase atomic.Bool
 
 	// checkpointMutex is held while a checkpoint is written.
 	checkpointMutex sync.Mutex
@@ -95,6 +98,7 @@ func (s *Store) OpenReplica(host *multiraft.Host, shard model.ShardID, observer 
 		cancel()
 		return nil, err
 	}
+	r.mayHaveBase.Store(true)
 	r.finishInstallation(r.checkpoint.Index)
 	r.startExtentSync()
 	r.startExtentScans()
@@ -130,7 +134,7 @@ func (r *Replica) loadCheckpoint() error {
 	r.extentChangeIndex = position.Index
 	r.extents.reset()
 	r.scanSignal.Notify()
-	r.databaseScan = databaseScanState{isIncomplete: true}
+	r.databaseScan = databaseScanState{isIncomplete: true, isUnverified: true}
 	if err := r.installIncomingDatabases(position.Index); err != nil {
 		slog.Error("cannot install the databases of a snapshot; the scan copies them again", "shard", r.id, "error", err)
 	}
@@ -159,7 +163,10 @@ func (r *Replica) Destroy() error {
 	if err == nil {
 		err = r.rows.Remove()
 	}
-	return errors.Join(err, r.removeIncomingFiles(), r.removeShardDirectory(), r.config.Extents.RemoveShard(r.id))
+	if err = errors.Join(err, r.removeIncomingFiles()); err == nil && r.keepsBase() {
+		return r.config.Extents.KeepShardAsBase(r.id)
+	}
+	return errors.Join(err, r.removeShardDirectory(), r.config.Extents.RemoveShard(r.id))
 }
 
 // GetCheckpoint implements multiraft.StateMachine.

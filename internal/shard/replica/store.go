@@ -3,7 +3,7 @@
 // A Replica is the Raft state machine of one shard. It applies the log to its catalog
 // (replica.go), checkpoints effects into the repositories' databases (checkpoint.go), replaces
 // damaged databases (database.go, scrub.go), keeps its files equal to the published extents
-// (extent_sync.go) and copies a peer's checkpoint when it is behind the log (transfer.go).
+// (extent_sync.go) and copies a peer's checkpoint when it is behind the log (transfer.go, database_stream.go).
 //
 // Every replica does this work alike, whether or not it leads. It proposes nothing and answers no
 // client: package owner does, and learns of changes through an Observer.
@@ -47,6 +47,8 @@ type Config struct {
 	Disk          *diskspace.Monitor
 	// OnSlowDatabaseCall, if not nil, repeatedly receives the database of each slow call. It must not block.
 	OnSlowDatabaseCall func(path string)
+	// KeepsBase, if not nil, reports whether Destroy leaves the files of shard, whose last checkpoint is of epoch.
+	KeepsBase func(shard model.ShardID, epoch model.RecoveryEpoch) bool
 }
 
 // Store holds the data shard replicas of one node.
@@ -58,6 +60,8 @@ type Store struct {
 
 	replaySlots        *semaphore.Weighted
 	databaseWriteSlots *semaphore.Weighted
+	databaseScanSlots  *semaphore.Weighted
+	sourceSlots        sync.Map // model.NodeID -> sourceSlots
 }
 
 // Open opens the node's catalogs and removes the unfinished copies of an earlier process.
@@ -73,6 +77,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, catalogs: catalogs, stopScrub: cancel,
 		replaySlots: semaphore.NewWeighted(maxConcurrentReplays), databaseWriteSlots: semaphore.NewWeighted(maxConcurrentDatabaseWrites),
+		databaseScanSlots: semaphore.NewWeighted(maxConcurrentDatabaseScans),
 	}
 	go s.runScrub(ctx)
 	return s, nil
@@ -87,6 +92,7 @@ func (s *Store) RegisterMethods(workerMux *transport.Mux) {
 	chunkcache.ReadRows.Handle(network.Mux(), s.readRows)
 	network.HandleHTTP("GET "+catalogPath+"{shard}", transport.StreamHandler(s.serveCatalog))
 	network.HandleHTTP("POST "+databasePath, transport.StreamHandler(s.serveDatabase))
+	network.HandleHTTP("POST "+databaseBatchPath, transport.StreamHandler(s.serveDatabaseBatch))
 
 	actorapi.ReadEffects.Handle(workerMux, s.readEffects)
 	actorapi.ReadLoggedRows.Handle(workerMux, s.readLoggedRows)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
@@ -31,7 +32,7 @@ func (ignoringObserver) OnExpiryChange(int64)   {}
 
 // newTestReplica returns a replica of shard 1 without a Raft group or background work.
 func newTestReplica(t *testing.T, config Config, rows catalog.Store) *Replica {
-	r := &Replica{id: 1, config: config, store: &Store{config: config}, observer: ignoringObserver{}, ctx: t.Context(), watchers: map[model.RepoID]*watcher{}}
+	r := &Replica{id: 1, config: config, store: &Store{config: config, databaseScanSlots: semaphore.NewWeighted(1)}, observer: ignoringObserver{}, ctx: t.Context(), watchers: map[model.RepoID]*watcher{}}
 	r.store.replicas.Store(r.id, r)
 	r.extents.reset()
 	r.catalog = catalog.New(rows, 0, r)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,10 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/storage/diskspace"
@@ -86,6 +86,11 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 	defer r.incomingCleanup.Notify()
 	var databases []model.LayerID
 	hasCollections := false
+	slots := r.store.getSourceSlots(source).snapshots
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return multiraft.Position{}, nil, err
+	}
+	defer slots.Release(1)
 	export, err := r.openExport(ctx, source)
 	if err != nil {
 		return multiraft.Position{}, nil, err
@@ -157,12 +162,22 @@ func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 	if err := repodb.CreateShardDirectory(directory); err != nil {
 		return err
 	}
+	r.mayHaveBase.Store(true)
 	incomingDirectory := repodb.GetShardDirectory(r.getIncomingDirectory(), r.id)
 	stored, err := listPaths(directory)
-	if err := errors.Join(err, os.MkdirAll(incomingDirectory, 0o700), r.removeUnlistedFiles(r.getIncomingDirectory(), databases)); err != nil {
+	if err == nil && r.hasIncomingDirectory() {
+		err = r.removeUnlistedFiles(r.getIncomingDirectory(), databases)
+		incoming, listErr := listPaths(incomingDirectory)
+		maps.Copy(stored, incoming)
+		err = errors.Join(err, listErr)
+	}
+	if err == nil && r.config.Disk.CheckFreeBytes(diskspace.MinForExtents) == nil {
+		databases, err = r.streamDatabases(ctx, source, databases, stored)
+	}
+	if err != nil {
 		return err
 	}
-	slots := semaphore.NewWeighted(databaseCopyConcurrency)
+	slots := r.store.getSourceSlots(source).databases
 	err = runPacedTasks(ctx, slots, time.Tick(databaseCopyRampInterval), databases, func(ctx context.Context, layerID model.LayerID) error {
 		if _, err := os.Stat(r.getDeltaPath(layerID)); err == nil || repodb.CheckVersions(r.getIncomingDirectory(), layerID, nil) == nil {
 			return nil
@@ -178,7 +193,7 @@ func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 	if err != nil {
 		return err
 	}
-	for path := incomingDirectory; path != filepath.Clean(r.config.DataDirectory); path = filepath.Dir(path) {
+	for path := incomingDirectory; r.hasIncomingDirectory() && path != filepath.Clean(r.config.DataDirectory); path = filepath.Dir(path) {
 		err = errors.Join(err, durable.SyncDirectory(path))
 	}
 	return errors.Join(err, durable.SyncDirectory(directory))
@@ -221,8 +236,10 @@ func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 	}
 	dataDirectory := r.getIncomingDirectory()
 	copyFile := func() (int64, error) { return r.copyDatabase(ctx, source, layerID, index, dataDirectory) }
-	if appliedIndex, _ := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex); appliedIndex == 0 {
+	if !r.hasState() {
 		dataDirectory = r.config.DataDirectory // A replica without state has nothing to preserve.
+	} else if err := r.createIncomingDirectory(); err != nil {
+		return err
 	} else if r.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil {
 		if base, err := r.openDeltaBase(layerID.Repo); err != nil {
 			dataDirectory = r.config.DataDirectory
@@ -234,8 +251,10 @@ func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 	size, err := copyFile()
 	switch status.GetCode(err) {
 	case "":
-		for limiter := r.config.Extents.RepairLimiter(); size > 0 && err == nil; size -= int64(limiter.Burst()) {
-			err = limiter.WaitN(ctx, min(int(size), limiter.Burst()))
+		snapshotDatabaseCounter.WithLabelValues("copied").Inc()
+		err = waitForRepairCPU(ctx, limiter.RequestCost, int(size))
+		for byteLimiter := r.config.Extents.RepairLimiter(); size > 0 && err == nil; size -= int64(byteLimiter.Burst()) {
+			err = byteLimiter.WaitN(ctx, min(int(size), byteLimiter.Burst()))
 		}
 	case status.NotFound:
 		return nil // The log after the checkpoint releases the repository.

@@ -169,6 +169,6 @@ func (s *Store) RemoveShard(shard model.ShardID) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.unverified, func(id model.ExtentID, _ int64) bool { return id.UploadID().Shard == shard })
-	maps.DeleteFunc(s.unreliable, func(id model.ExtentID, _ bool) bool { return id.UploadID().Shard == shard })
+	maps.DeleteFunc(s.unreliable, func(id model.ExtentID, _ unreliableReason) bool { return id.UploadID().Shard == shard })
 	return nil
 }

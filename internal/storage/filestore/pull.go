@@ -68,7 +68,7 @@ func (s *Store) runTransfer(ctx context.Context, id model.ExtentID, source model
 	}
 	err := t.copyLock.Acquire(ctx, 1)
 	if err == nil {
-		if !s.hasReadableCopy(id, source.Size) {
+		if s.adoptBase(ctx, id, source.Size); !s.hasReadableCopy(id, source.Size) {
 			err = s.runAttempt(ctx, t, id, source)
 		}
 		if err == nil {

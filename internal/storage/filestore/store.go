@@ -31,6 +31,16 @@ const (
 
 var versionWarning = rate.Sometimes{Interval: time.Minute}
 
+// unreliableReason tells why a file does not count as its extent.
+type unreliableReason uint8
+
+const (
+	// An unreadableFile is not yet durable or cannot be opened.
+	unreadableFile unreliableReason = iota + 1
+	// An unverifiedBase is left from a destroyed replica.
+	unverifiedBase
+)
+
 // Store is the set of extents in one directory. Its methods are safe for concurrent use.
 type Store struct {
 	directory     string
@@ -57,9 +67,8 @@ type Store struct {
 	// transferStarted is closed and replaced when a transfer starts an attempt.
 	transferStarted chan struct{}
 	retired         map[model.ExtentID]time.Time
-	// unreliable holds the extents whose file is not yet durable or cannot be opened.
-	unreliable map[model.ExtentID]bool
-	repairing  map[model.ExtentID]bool
+	unreliable      map[model.ExtentID]unreliableReason
+	repairing       map[model.ExtentID]bool
 	// unverified has the content size of each unverified file, and unverifiedSignal reports an addition.
 	unverified       map[model.ExtentID]int64
 	unverifiedSignal wait.Signal
@@ -77,7 +86,7 @@ func Open(directory string, network *transport.Network, nodes model.Directory) (
 		transfers:        map[model.ExtentID]*transfer{},
 		transferStarted:  make(chan struct{}),
 		retired:          map[model.ExtentID]time.Time{},
-		unreliable:       map[model.ExtentID]bool{},
+		unreliable:       map[model.ExtentID]unreliableReason{},
 		repairing:        map[model.ExtentID]bool{},
 		unverified:       map[model.ExtentID]int64{},
 		unverifiedSignal: wait.NewSignal(),
@@ -116,14 +125,14 @@ func (s *Store) Has(id model.ExtentID) bool {
 func (s *Store) markUnreliable(id model.ExtentID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unreliable[id] = true
+	s.unreliable[id] = unreadableFile
 }
 
 func (s *Store) isHidden(id model.ExtentID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, retired := s.retired[id]
-	return retired || s.unreliable[id]
+	return retired || s.unreliable[id] != 0
 }
 
 // List returns the shard's extents for which Has is true.
@@ -132,7 +141,7 @@ func (s *Store) List(shard model.ShardID) ([]model.ExtentID, error) {
 	return slices.DeleteFunc(ids, s.isHidden), err
 }
 
-// ListUnreliable returns the shard's extents whose file is not yet durable or cannot be opened.
+// ListUnreliable returns the shard's extents whose file has an unreliableReason.
 // List omits them, but they occupy disk space until they are retired.
 func (s *Store) ListUnreliable(shard model.ShardID) (ids []model.ExtentID) {
 	s.mutex.Lock()

@@ -44,6 +44,12 @@ const MovedForkCount Name = "moved-fork-count"
 // CatalogWrite is reached when a checkpoint has written databases and has not written the catalog.
 const CatalogWrite Name = "catalog-write"
 
+// DatabaseBatchSync is reached when the receiver of a snapshot has written a batch of databases and has not synced it.
+const DatabaseBatchSync Name = "database-batch-sync"
+
+// DatabaseScan is reached when a replica is about to compare a page of its catalog with its databases.
+const DatabaseScan Name = "database-scan"
+
 // ExpiryAudit is reached when an expiry has deleted a repository and the owner has not logged its audit record.
 const ExpiryAudit Name = "expiry-audit"
 

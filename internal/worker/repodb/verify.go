@@ -14,19 +14,21 @@ import (
 // Verify reads the whole database. It fails with status.Corrupt unless that is intact
 // and has reached snapshot.Seq. If snapshot.EffectID is set, the database must also retain that version.
 func Verify(dataDirectory string, layerID model.LayerID) error {
-	return withReader(dataDirectory, layerID.Repo, layerID.Seq, func(r *reader) error {
-		if err := r.verifyTables(layerID.Repo); err != nil {
-			return err
-		}
-		if err := cmp.Or(r.verifyChunks(), r.verifyJournal(), r.verifyEffectID(layerID)); err != nil {
-			return err
-		}
-		oldestCursor, err := r.findOldestCursor(r.getTableSeq())
-		if err != nil {
-			return err
-		}
-		return r.readEvents(nil, oldestCursor, r.getTableSeq(), func(model.RefEvent) bool { return true })
-	})
+	return withReader(dataDirectory, layerID.Repo, layerID.Seq, func(r *reader) error { return r.verifyAll(layerID) })
+}
+
+func (r *reader) verifyAll(layerID model.LayerID) error {
+	if err := r.verifyTables(layerID.Repo); err != nil {
+		return err
+	}
+	if err := cmp.Or(r.verifyChunks(), r.verifyJournal(), r.verifyEffectID(layerID)); err != nil {
+		return err
+	}
+	oldestCursor, err := r.findOldestCursor(r.getTableSeq())
+	if err != nil {
+		return err
+	}
+	return r.readEvents(nil, oldestCursor, r.getTableSeq(), func(model.RefEvent) bool { return true })
 }
 
 // verifyTables checks everything by which an update of the tables selects rows.

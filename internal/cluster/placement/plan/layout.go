@@ -29,6 +29,8 @@ type member struct {
 	*Node
 	index, zone                                     int
 	replicaCount, leaderCount, peerCount, moveCount int
+	// awaitsReturns is set if the node will get back a shard whose files it has kept.
+	awaitsReturns bool
 	// sharedCounts[i] is the number of shards shared with the member at index i.
 	sharedCounts []int32
 }

@@ -82,6 +82,9 @@ type Shard struct {
 	// They are cleared when the group's leader reports that its voters equal Replicas.
 	Joining []model.NodeID `msg:"j,omitempty"`
 	Leaving []model.NodeID `msg:"l,omitempty"`
+	// Former, from cluster version 5, is the dead node that a repair has replaced, or 0. If that node returns, it
+	// keeps the shard's files until it has the shard again or the field is cleared.
+	Former model.NodeID `msg:"f,omitempty"`
 	// Version is the map version that last changed this record.
 	Version uint64 `msg:"v"`
 }
@@ -104,7 +107,7 @@ func (s *Shard) ListHolders() []model.NodeID {
 }
 
 // CompleteMove returns the record that ends the running move.
-func (s *Shard) CompleteMove() Shard { return Shard{ID: s.ID, Replicas: s.Replicas} }
+func (s *Shard) CompleteMove() Shard { return Shard{ID: s.ID, Replicas: s.Replicas, Former: s.Former} }
 
 // Map is one immutable version of the placement. The zero Map precedes initialization.
 type Map struct {

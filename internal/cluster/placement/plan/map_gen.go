@@ -765,8 +765,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Shard) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Joining == nil {
 		zb0001Len--
@@ -775,6 +775,10 @@ func (z *Shard) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Leaving == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Former == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -805,6 +809,11 @@ func (z *Shard) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0003 := range z.Leaving {
 				o = msgp.AppendUint64(o, uint64(z.Leaving[za0003]))
 			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "f"
+			o = append(o, 0xa1, 0x66)
+			o = msgp.AppendUint64(o, uint64(z.Former))
 		}
 		// string "v"
 		o = append(o, 0xa1, 0x76)
@@ -910,6 +919,16 @@ func (z *Shard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Leaving[za0003] = model.NodeID(zb0008)
 				}
 			}
+		case "f":
+			{
+				var zb0009 uint64
+				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Former")
+					return
+				}
+				z.Former = model.NodeID(zb0009)
+			}
 		case "v":
 			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -930,7 +949,7 @@ func (z *Shard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Shard) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize + (len(z.Replicas) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Joining) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Leaving) * (msgp.Uint64Size)) + 2 + msgp.Uint64Size
+	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize + (len(z.Replicas) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Joining) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Leaving) * (msgp.Uint64Size)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	return
 }
 

@@ -13,23 +13,30 @@ const balanceTolerance = 0.05
 
 type planner struct {
 	*layout
-	shards          []Shard
-	maxMovesPerNode int
-	waitingShards   map[model.ShardID]bool
+	moveBudget
+	shards        []Shard
+	waitingShards map[model.ShardID]bool
+	storesFormer  bool
 }
 
 // PlanMoves returns the shard records that should change next; none if m is balanced or if
 // further changes must wait for running moves. In order of priority it restores three
-// replicas, empties full and draining nodes, separates zones, and balances replicas and preferred
-// leaders. It starts no move that involves a node with maxMovesPerNode moving shards, among which
-// waitingShards do not count.
+// replicas, empties full and draining nodes, separates zones, returns shards to their former nodes, and balances
+// replicas and preferred leaders. It stays within the moveBudget of maxMovesPerNode, in which waitingShards do not count.
 func PlanMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool) []Shard {
-	p := &planner{newLayout(m.Nodes, len(m.Shards)), slices.Clone(m.Shards), maxMovesPerNode, waitingShards}
+	p := &planner{
+		layout: newLayout(m.Nodes, len(m.Shards)), shards: slices.Clone(m.Shards), waitingShards: waitingShards,
+		storesFormer: m.ClusterVersion >= model.ClusterVersion5,
+	}
 	for i := range p.shards {
 		p.setReplicas(p.shards[i].ID, p.getMembers(p.shards[i].Replicas))
 		p.addToMoveCounts(&p.shards[i], +1)
 	}
-	for _, planShard := range []func(*Shard){p.repairShard, p.leaveFullDisks, p.drainShard, p.separateZones} {
+	p.setMoveLimits(maxMovesPerNode)
+	for _, shard := range p.listShardsToRepair() {
+		p.repairShard(shard)
+	}
+	for _, planShard := range []func(*Shard){p.leaveFullDisks, p.drainShard, p.separateZones, p.returnShard} {
 		for i := range p.shards {
 			planShard(&p.shards[i])
 		}
@@ -41,17 +48,31 @@ func PlanMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool
 	}
 	var changed []Shard
 	for i, shard := range p.shards {
-		if shard.Replicas = p.getReplicaIDs(shard.ID); !slices.Equal(shard.Replicas, m.Shards[i].Replicas) {
+		if shard.Replicas = p.getReplicaIDs(shard.ID); !slices.Equal(shard.Replicas, m.Shards[i].Replicas) || shard.Former != m.Shards[i].Former {
 			changed = append(changed, shard)
 		}
 	}
 	return changed
 }
 
+// listShardsToRepair returns the shards that lack a replica, those with the fewest live copies first.
+func (p *planner) listShardsToRepair() (shards []*Shard) {
+	copyCounts := map[*Shard]int{}
+	for i := range p.shards {
+		if shard := &p.shards[i]; len(shard.Replicas) < ReplicationFactor || slices.ContainsFunc(p.replicas[i], (*member).isLost) {
+			shards, copyCounts[shard] = append(shards, shard), countLive(p.getMembers(subtractNodes(shard.ListHolders(), shard.Joining...)))
+		}
+	}
+	slices.SortStableFunc(shards, func(a, b *Shard) int { return cmp.Compare(copyCounts[a], copyCounts[b]) })
+	return shards
+}
+
+func (m *member) isLost() bool { return m.Liveness == Dead || m.Removed }
+
 // repairShard replaces dead replicas, also during a move, and adds missing ones.
 func (p *planner) repairShard(shard *Shard) {
 	for _, replica := range p.replicas[shard.ID] {
-		if replica.Liveness == Dead || replica.Removed {
+		if replica.isLost() {
 			p.replaceReplica(shard, replica)
 		}
 	}
@@ -94,6 +115,34 @@ func (p *planner) separateZones(shard *Shard) {
 	if destination != nil && destination.Space == Sufficient &&
 		destination.countZoneConflicts(replicas, source) < source.countZoneConflicts(replicas, source) {
 		p.startMove(shard, source, destination)
+	}
+}
+
+// returnShard moves shard back to its former node if that improves the balance, and otherwise lets that node remove its files.
+func (p *planner) returnShard(shard *Shard) {
+	former := p.byID[shard.Former]
+	switch replicas := p.replicas[shard.ID]; {
+	case former == nil:
+	case shard.IsMoving(): // A change of the record would repeat the end of the move.
+		former.awaitsReturns = former.awaitsReturns || !p.waitingShards[shard.ID] && !slices.Contains(replicas, former)
+	case former.Draining || former.Removed || slices.Contains(replicas, former):
+		shard.Former = 0
+	case former.Liveness != Live || !p.isStable(shard):
+	default:
+		sources := slices.DeleteFunc(slices.Clone(replicas), func(source *member) bool {
+			return source.replicaCount < former.replicaCount+2 || former.countZoneConflicts(replicas, source) > source.countZoneConflicts(replicas, source)
+		})
+		getCost := func(source *member) int {
+			return former.getPeerCost(replicas, source) - source.replicaCount*replicaCost
+		}
+		switch {
+		case len(sources) == 0 || former.Space != Sufficient:
+			shard.Former = 0
+		case p.isBusy(former) || !p.canSend(shard):
+			former.awaitsReturns = true
+		default:
+			p.startMove(shard, slices.MinFunc(sources, func(a, b *member) int { return cmp.Compare(getCost(a), getCost(b)) }), former)
+		}
 	}
 }
 
@@ -153,7 +202,7 @@ func (p *planner) balanceReplicas() {
 			// New nodes do not take replicas from each other while they fill.
 			minSourceCount = max(minSourceCount, lower)
 		}
-		if p.isBusy(destination) || !p.moveBestReplica(destination, minSourceCount, shardsByMember) {
+		if p.isBusy(destination) || destination.awaitsReturns || !p.hasClusterBudget() || !p.moveBestReplica(destination, minSourceCount, shardsByMember) {
 			destinations = slices.DeleteFunc(destinations, func(m *member) bool { return m == destination })
 		}
 	}
@@ -194,6 +243,9 @@ func (p *planner) startMove(shard *Shard, source, destination *member) {
 	if source == nil {
 		replicas = append(replicas, destination)
 	} else {
+		if p.storesFormer && source.Liveness == Dead && !slices.Contains(shard.Joining, source.ID) {
+			shard.Former = source.ID
+		}
 		// A joining source may already have been promoted, so it too is listed as leaving.
 		replicas[slices.Index(replicas, source)] = destination
 		shard.Joining = subtractNodes(shard.Joining, source.ID)
@@ -202,34 +254,6 @@ func (p *planner) startMove(shard *Shard, source, destination *member) {
 	p.setReplicas(shard.ID, replicas)
 	shard.Replicas = p.getReplicaIDs(shard.ID)
 	p.addToMoveCounts(shard, +1)
-}
-
-// addToMoveCounts charges a move to its receivers and to every holder that may send it. A move
-// that copies nothing must not block others: its shard waits for a leader or a replica, or its
-// receivers are down or full.
-func (p *planner) addToMoveCounts(shard *Shard, delta int) {
-	if !shard.IsMoving() || p.waitingShards[shard.ID] {
-		return
-	}
-	holders := p.getMembers(shard.ListHolders())
-	senders, receivers := holders[:len(holders)-len(shard.Joining)], holders[len(holders)-len(shard.Joining):]
-	if 2*countLive(senders) <= min(len(senders), ReplicationFactor) {
-		return
-	}
-	if len(receivers) > 0 && !slices.ContainsFunc(receivers, func(m *member) bool { return m.Liveness == Live && m.Space != Full }) {
-		holders = receivers
-	}
-	for _, holder := range holders {
-		if holder.Liveness == Live {
-			holder.moveCount += delta
-		}
-	}
-}
-
-func (p *planner) isBusy(m *member) bool { return m.moveCount >= p.maxMovesPerNode }
-
-func (p *planner) canSend(shard *Shard) bool {
-	return !slices.ContainsFunc(p.replicas[shard.ID], p.isBusy)
 }
 
 // isStable reports whether shard may be moved for balance alone.

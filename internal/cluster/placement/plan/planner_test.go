@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -48,6 +49,7 @@ func runPlanner(t require.TestingT, m *Map) (balanced *Map, moveCount int) {
 			return m, moveCount
 		}
 		movesByNode := map[model.NodeID]int{}
+		maxMoveCount := testMaxMoves * max(slices.Max(slices.Collect(maps.Values(m.CountReplicas())))/replicasPerMove, 1)
 		for _, shard := range changed {
 			moveCount += len(shard.Joining)
 			live := slices.DeleteFunc(slices.Clone(shard.ListHolders()), func(id model.NodeID) bool {
@@ -56,7 +58,7 @@ func runPlanner(t require.TestingT, m *Map) (balanced *Map, moveCount int) {
 			if shard.IsMoving() && len(live)-len(shard.Joining) >= 2 {
 				for _, node := range live {
 					movesByNode[node]++
-					require.LessOrEqual(t, movesByNode[node], testMaxMoves)
+					require.LessOrEqual(t, movesByNode[node], maxMoveCount)
 				}
 			}
 		}
@@ -102,6 +104,7 @@ func TestPlanMoves_randomMembershipChangesConverge(t *testing.T) {
 		zoneCount := rapid.IntRange(0, 4).Draw(t, "zoneCount")
 		nodes := createNodes(0, rapid.IntRange(1, 12).Draw(t, "nodeCount"), zoneCount)
 		m := NewMap("test", nodes, rapid.IntRange(1, 100).Draw(t, "shardCount"))
+		m.ClusterVersion = model.ClusterVersion5
 		cached := m
 		for range rapid.IntRange(1, 20).Draw(t, "eventCount") {
 			node := rapid.SampledFrom(m.Nodes).Draw(t, "node")
@@ -134,6 +137,7 @@ func TestPlanMoves_randomMembershipChangesConverge(t *testing.T) {
 		m, _ = runPlanner(t, updateNodes(m, createNodes(len(m.Nodes), 3, zoneCount)...))
 		for _, shard := range m.Shards {
 			require.Len(t, shard.Replicas, ReplicationFactor)
+			require.True(t, shard.Former == 0 || m.GetNode(shard.Former).Liveness == Dead)
 			for _, node := range shard.Replicas {
 				require.True(t, m.GetNode(node).IsEligible())
 			}

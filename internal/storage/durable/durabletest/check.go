@@ -27,6 +27,9 @@ func isBelow(path, directory string) bool { return strings.HasPrefix(path+"/", d
 func (c *pageCache) applyCall(call *systemCall) error {
 	switch source, path := call.paths[0], call.paths[len(call.paths)-1]; {
 	case strings.HasPrefix(call.result, "-1"):
+	case call.name == "syncfs":
+		clear(c.unsyncedContents)
+		clear(c.unsyncedEntries)
 	case call.isSync():
 		delete(c.unsyncedContents, path)
 		maps.DeleteFunc(c.unsyncedEntries, func(entry string, _ bool) bool { return filepath.Dir(entry) == path })
@@ -138,5 +141,5 @@ func FailSyncs(t testing.TB, paths ...string) (restore func()) {
 // asynchronous sync, it overwrites the io_event with two zero words and the little-endian result -EIO.
 func ListSyncFailureOptions() []string {
 	failedEvent := strings.Repeat("00", 16) + "fbffffffffffffff"
-	return []string{"--inject=fsync,fdatasync:error=EIO", "--inject=io_getevents:poke_exit=@arg4=" + failedEvent}
+	return []string{"--inject=fsync,fdatasync,syncfs:error=EIO", "--inject=io_getevents:poke_exit=@arg4=" + failedEvent}
 }

@@ -22,7 +22,7 @@ import (
 	"gitfleet/internal/support/prerequisite"
 )
 
-const tracedCalls = `/^(openat|mkdirat|renameat2?|unlinkat|p?writev?(64|2)?|ftruncate|sendfile|copy_file_range|f(data)?sync|io_submit|io_getevents)$`
+const tracedCalls = `/^(openat|mkdirat|renameat2?|unlinkat|p?writev?(64|2)?|ftruncate|sendfile|copy_file_range|f(data)?sync|syncfs|io_submit|io_getevents)$`
 
 var (
 	callPattern = regexp.MustCompile(`(?m)^\d+ +(\w+)\((.*)\) += (.*)$`)
@@ -36,7 +36,7 @@ type systemCall struct {
 	paths                   []string
 }
 
-func (c *systemCall) isSync() bool { return strings.HasSuffix(c.name, "sync") }
+func (c *systemCall) isSync() bool { return strings.HasSuffix(c.name, "sync") || c.name == "syncfs" }
 
 // startTrace attaches strace to this process. stop returns the calls in the order of their completion.
 func startTrace(t testing.TB, options ...string) (stop func() []systemCall) {

@@ -1,0 +1,271 @@
+package replica
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/limiter"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/threads"
+	"gitfleet/internal/worker/repodb"
+)
+
+// The receiver of a snapshot gets its small databases in batches, each with one request and one sync. The request
+// has repository ids. For each, the response has a little-endian size of 4 bytes and the source's file, or the size 0.
+//
+// The receiver alone decides whether a file is right: it must be intact and have the effect that the snapshot's
+// catalog names. The same check lets it keep a local file. Whatever a batch does not settle is left to copyDatabases.
+// See journal/design/streamed-repair.md.
+
+const (
+	databaseBatchPath = "/databases"
+	databaseBatchSize = 256
+	// maxUnsyncedBytes bounds the writeback that a sync of the log can wait for.
+	maxUnsyncedBytes  = 4 << 20
+	streamBufferBytes = 64 << 10
+
+	// The CPU time of each step for a small file.
+	databaseReadCost   = 20 * time.Microsecond
+	databaseVerifyCost = 150 * time.Microsecond
+	databaseWriteCost  = 50 * time.Microsecond
+)
+
+// repairLimiterKey makes the repairs of a node one flow of its elastic work.
+var repairLimiterKey = scheduler.NewKey(".repair/")
+
+// waitForRepairCPU lets small requests precede work of fixedCost on a file of byteCount bytes.
+func waitForRepairCPU(ctx context.Context, fixedCost time.Duration, byteCount int) error {
+	threads.RequestAll()
+	return limiter.Get().WaitForCPU(ctx, repairLimiterKey, fixedCost+limiter.EstimateWriteCost(int64(byteCount)))
+}
+
+func (s *Store) serveDatabaseBatch(w http.ResponseWriter, request *http.Request) error {
+	const idSize = len(model.RepoID{})
+	ids, err := io.ReadAll(io.LimitReader(request.Body, int64(databaseBatchSize*idSize+1)))
+	if err != nil || len(ids)%idSize != 0 {
+		return errors.Join(err, fmt.Errorf("the request has %d bytes, expected up to %d ids of %d bytes", len(ids), databaseBatchSize, idSize))
+	}
+	writer := bufio.NewWriterSize(w, streamBufferBytes)
+	var content []byte
+	for id := range slices.Chunk(ids, idSize) {
+		if content, err = repodb.ReadContent(s.config.DataDirectory, model.RepoID(id), content); err != nil {
+			content = content[:0] // serveDatabase sends the file or reports the cause.
+		}
+		transport.AbortStreamOnError(waitForRepairCPU(request.Context(), databaseReadCost, len(content)))
+		_, _ = writer.Write(binary.LittleEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(content)))) // The next write repeats an error.
+		_, err := writer.Write(content)
+		transport.AbortStreamOnError(err)
+	}
+	transport.AbortStreamOnError(writer.Flush())
+	return nil
+}
+
+// streamDatabases durably keeps or copies what it can of databases, and returns the others. stored has the paths
+// that the shard's directory and the incoming directory had before the call.
+func (r *Replica) streamDatabases(ctx context.Context, source model.NodeID, databases []model.LayerID, stored map[string]bool) (remaining []model.LayerID, err error) {
+	group, groupContext := errgroup.WithContext(ctx)
+	slots := r.store.getSourceSlots(source).databases
+	var mutex sync.Mutex
+	for layerIDs := range slices.Chunk(databases, databaseBatchSize) {
+		if err := slots.Acquire(groupContext, 1); err != nil {
+			return nil, errors.Join(group.Wait(), err)
+		}
+		group.Go(func() error {
+			defer slots.Release(1)
+			batch := &databaseBatch{Replica: r, stored: stored}
+			missing, err := batch.keepStoredFiles(groupContext, layerIDs)
+			if err == nil && len(missing) > 0 {
+				err = batch.copyFiles(groupContext, source, missing)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			remaining = append(remaining, batch.remaining...)
+			return err
+		})
+	}
+	err = group.Wait()
+	return remaining, err
+}
+
+// databaseBatch is the state of up to databaseBatchSize databases of a snapshot.
+type databaseBatch struct {
+	*Replica
+	stored    map[string]bool
+	remaining []model.LayerID
+	content   []byte
+
+	// dataDirectory receives the copies. unsynced lists those that files has not synced.
+	dataDirectory string
+	files         *durable.Batch
+	unsynced      []model.RepoID
+	unsyncedBytes int
+}
+
+// keepStoredFiles syncs the local files that are right, and returns the databases whose file is absent, outdated or damaged.
+func (b *databaseBatch) keepStoredFiles(ctx context.Context, layerIDs []model.LayerID) (missing []model.LayerID, err error) {
+	kept, err := durable.OpenBatch(repodb.GetShardDirectory(b.config.DataDirectory, b.id))
+	if err != nil {
+		return nil, err
+	}
+	defer kept.Close()
+	for _, layerID := range layerIDs {
+		path := repodb.GetPath(b.config.DataDirectory, layerID.Repo)
+		if incomingPath := repodb.GetPath(b.getIncomingDirectory(), layerID.Repo); b.stored[incomingPath] || b.stored[incomingPath+baseSuffix] {
+			b.remaining = append(b.remaining, layerID)
+			continue
+		}
+		if !b.stored[path] {
+			missing = append(missing, layerID)
+			continue
+		}
+		b.content, err = repodb.ReadContent(b.config.DataDirectory, layerID.Repo, b.content)
+		if err := waitForRepairCPU(ctx, databaseReadCost+databaseVerifyCost, len(b.content)); err != nil {
+			return nil, err
+		}
+		if err == nil {
+			err = repodb.VerifyContent(b.content, layerID)
+		}
+		switch status.GetCode(err) {
+		case "":
+			kept.Add(path) // An earlier process may have died before it synced the file.
+			snapshotDatabaseCounter.WithLabelValues("kept").Inc()
+		case status.Corrupt:
+			missing = append(missing, layerID)
+		default:
+			b.remaining = append(b.remaining, layerID)
+		}
+	}
+	return missing, kept.Sync()
+}
+
+// copyFiles leaves no unsynced file, unless the process ends.
+func (b *databaseBatch) copyFiles(ctx context.Context, source model.NodeID, layerIDs []model.LayerID) (err error) {
+	var ids []byte
+	for _, layerID := range layerIDs {
+		ids = append(ids, layerID.Repo[:]...)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, databaseBatchPath, bytes.NewReader(ids))
+	if err != nil {
+		return err
+	}
+	response, err := b.config.Network.DoHTTP(source, request)
+	if status.GetCode(err) == status.Internal { // Release 06eae7c answers with HTTP status 404.
+		b.remaining = append(b.remaining, layerIDs...)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if err := b.openDirectory(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, b.syncFiles(), b.files.Close()) }()
+	reader := bufio.NewReaderSize(response.Body, streamBufferBytes)
+	for _, layerID := range layerIDs {
+		if err := b.readContent(reader); err != nil {
+			return status.Errorf(status.Unavailable, "read the database of repository %s from node %v: %v", layerID.Repo, source, err)
+		}
+		if err := waitForRepairCPU(ctx, databaseVerifyCost+databaseWriteCost, len(b.content)); err != nil {
+			return err
+		}
+		if repodb.VerifyContent(b.content, layerID) != nil || b.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil {
+			b.remaining = append(b.remaining, layerID)
+		} else if err := b.writeFile(layerID.Repo); err != nil {
+			return err
+		}
+	}
+	_, err = io.Copy(io.Discard, reader) // The connection is reused only after the end of the response.
+	return err
+}
+
+func (b *databaseBatch) openDirectory() (err error) {
+	b.dataDirectory = b.config.DataDirectory // A replica without state has nothing to preserve.
+	if b.hasState() {
+		b.dataDirectory = b.getIncomingDirectory()
+		if err := b.createIncomingDirectory(); err != nil {
+			return err
+		}
+	}
+	b.files, err = durable.OpenBatch(repodb.GetShardDirectory(b.dataDirectory, b.id))
+	return err
+}
+
+func (r *Replica) hasState() bool {
+	appliedIndex, _ := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex)
+	return appliedIndex > 0
+}
+
+func (b *databaseBatch) readContent(reader io.Reader) error {
+	var header [4]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return err
+	}
+	size := int(binary.LittleEndian.Uint32(header[:]))
+	if size > repodb.MaxContentBytes {
+		return fmt.Errorf("the size is %d, expected at most %d", size, repodb.MaxContentBytes)
+	}
+	b.content = slices.Grow(b.content[:0], size)[:size]
+	_, err := io.ReadFull(reader, b.content)
+	return err
+}
+
+func (b *databaseBatch) writeFile(id model.RepoID) error {
+	path := repodb.GetPath(b.dataDirectory, id)
+	err := b.changeDatabaseEntry(b.dataDirectory, id, func() error {
+		if b.dataDirectory == b.config.DataDirectory && b.hasState() { // A checkpoint may have written the file.
+			return status.Errorf(status.Unavailable, "the replica of shard %d has begun to apply its log", b.id)
+		}
+		if b.stored[path] {
+			if err := repodb.Remove(b.dataDirectory, id); err != nil {
+				return err
+			}
+		}
+		return repodb.WriteContent(b.dataDirectory, id, b.content)
+	})
+	if err != nil {
+		return err
+	}
+	b.files.Add(path)
+	b.unsynced = append(b.unsynced, id)
+	if b.unsyncedBytes += len(b.content); b.unsyncedBytes < maxUnsyncedBytes {
+		return nil
+	}
+	return b.syncFiles()
+}
+
+// syncFiles removes the files after a failure, because the next fetch would find them intact in the page cache.
+func (b *databaseBatch) syncFiles() error {
+	if len(b.unsynced) > 0 {
+		failpoint.WaitIfHeld(failpoint.DatabaseBatchSync)
+	}
+	err := b.files.Sync()
+	if err == nil {
+		snapshotDatabaseCounter.WithLabelValues("streamed").Add(float64(len(b.unsynced)))
+	} else {
+		for _, id := range b.unsynced {
+			err = errors.Join(err, repodb.Remove(b.dataDirectory, id))
+		}
+		b.databaseScanSignal.Notify() // A checkpoint may have written one of them since.
+	}
+	b.unsynced, b.unsyncedBytes = b.unsynced[:0], 0
+	return err
+}

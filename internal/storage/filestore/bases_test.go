@@ -1,0 +1,43 @@
+package filestore
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/filetest"
+)
+
+func TestKeepShardAsBase_hidesAFileUntilAPullHasVerifiedIt(t *testing.T) {
+	stores := startStores(t)
+	replicateContent(t, testContent, stores...)
+	store, path := stores[0], stores[0].getPath(testID)
+	pullBase := func(change func()) (isSameFile bool) {
+		before, err := os.Stat(path)
+		require.NoError(t, err)
+		require.NoError(t, store.KeepShardAsBase(1))
+		require.False(t, store.Has(testID))
+		change()
+		require.NoError(t, store.Pull(t.Context(), testID, testExtent))
+		require.True(t, hasContent(store, testContent))
+		after, err := os.Stat(path)
+		require.NoError(t, err)
+		return os.SameFile(before, after)
+	}
+	require.True(t, pullBase(func() {}), "an intact base is not copied")
+	pullBase(func() {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		content[chunkBytes+1] ^= 1
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	})
+
+	foreignID, foreignContent := model.UploadID{Shard: 1, Index: 9}.NewExtentID(0), filetest.GenerateContent(len(testContent))
+	foreignContent[0] ^= 1
+	spool := createSpool(t, store, foreignContent)
+	spool.Finish(nil)
+	require.NoError(t, store.Pull(t.Context(), foreignID, spool.Extent()))
+	pullBase(func() { require.NoError(t, os.Rename(store.getPath(foreignID), path)) })
+}
