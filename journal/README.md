@@ -96,6 +96,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Resent pushes](design/resent-pushes.md)
 - [The restore window](design/restore-window.md)
 - [Visibility in restricted forks](design/restricted-forks.md)
+- [A node that returns after its repair](design/returning-node.md)
 - [Revisions, and agreement with Git](design/revisions.md)
 - [A direct test for each safety rule](design/safety-rules.md)
 - [Salvage: an ordinary backup from a stopped node](design/salvage.md)
@@ -109,6 +110,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Slow peers and idle connections](design/slow-peers.md)
 - [Stale disks](design/stale-disks.md)
 - [A status page that shows nothing false](design/status-page.md)
+- [Streaming the databases of a snapshot](design/streamed-repair.md)
 - [Confirming a read without a round](design/term-reports.md)
 - [The number of threads of a node](design/thread-count.md)
 - [Tokens](design/tokens.md)
