@@ -9,10 +9,14 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
 )
 
 // directCallConcurrency bounds the calls that one request sends to single shards.
 const directCallConcurrency = 64
+
+// minBatchSize is the smallest part of a failed batch that is repeated as a batch.
+const minBatchSize = 8
 
 // broadcast is a request for many shards that is safe to repeat. It travels down a tree of replica
 // peers, with one message for each node, and the responses are merged on the way up. So it opens no
@@ -103,13 +107,24 @@ type broadcastRun[Request, Response any] struct {
 func (run *broadcastRun[Request, Response]) callTree(ctx context.Context, tree *subtree) {
 	defer run.calls.Wait()
 	run.startChildCalls(ctx, tree)
+	run.callLocalShards(ctx, tree.Shards)
+}
+
+// callLocalShards halves a batch that names a shard of another leader. Among thousands of shards, some is moving at most times.
+func (run *broadcastRun[Request, Response]) callLocalShards(ctx context.Context, shards []model.ShardID) {
 	if run.callBatch != nil {
-		if response, err := run.callBatch(ctx, run.network.Mux(), tree.Shards, run.request); err == nil {
+		response, err := run.callBatch(ctx, run.network.Mux(), shards, run.request)
+		if err == nil {
 			run.recordResult(response)
 			return
 		}
+		if half := len(shards) / 2; half >= minBatchSize && status.GetCode(err) == status.NotLeader {
+			run.calls.Go(func() { run.callLocalShards(ctx, shards[:half]) })
+			run.callLocalShards(ctx, shards[half:])
+			return
+		}
 	}
-	for _, shard := range tree.Shards {
+	for _, shard := range shards {
 		run.calls.Go(func() {
 			response, err := run.callShard(ctx, run.network.Mux(), shard, run.request)
 			if err != nil {

@@ -26,7 +26,7 @@ var listBroadcast = broadcast[listRound, shardapi.Repositories]{
 	},
 	callBatch: func(ctx context.Context, leader transport.Endpoint, shards []model.ShardID, round *listRound) (*shardapi.Repositories, error) {
 		call := round.Call
-		call.Shards = shards
+		call.Shards, call.PageSize = shards, round.PageSize
 		return shardapi.ListEachShard.Call(ctx, leader, &call)
 	},
 	mergeResponses: mergePages,

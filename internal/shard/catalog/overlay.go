@@ -61,6 +61,9 @@ func newOverlay(store Store, applied uint64) overlay {
 	}
 }
 
+// LimitCachedRows bounds the cached rows of the Store to rowCount, or to cachedRowCount if that is less.
+func (c *Catalog) LimitCachedRows(rowCount int) { c.storedRows.Resize(min(rowCount, cachedRowCount)) }
+
 // insertRow writes a row whose key is known to be absent.
 func (o *overlay) insertRow(key string, value msgp.Marshaler) { o.writeRow(key, value, o.applied) }
 

@@ -87,6 +87,7 @@ func (r *Replica) writeCheckpoint(ctx context.Context, position multiraft.Positi
 	defer r.mutex.Unlock()
 	r.checkpoint = position
 	r.catalog.FinishCheckpoint(checkpoint)
+	r.resizeRowCache()
 	return nil
 }
 

@@ -34,6 +34,9 @@ type Observer interface {
 
 // Replica is this node's copy of one data shard, and its multiraft.StateMachine.
 type Replica struct {
+	// DiskPressureTask is notified every few seconds while the disk refuses extents. The owner starts it.
+	DiskPressureTask wait.Task
+
 	id       model.ShardID
 	config   Config
 	store    *Store
@@ -113,10 +116,6 @@ func (s *Store) OpenReplica(host *multiraft.Host, shard model.ShardID, observer 
 // Context returns a context that ends when the replica stops.
 func (r *Replica) Context() context.Context { return r.ctx }
 
-// StartTask calls run on a goroutine that the replica waits for when it stops. run must return
-// once Context ends. StartTask is called before the replica is given to its host.
-func (r *Replica) StartTask(run func()) { r.background.Go(run) }
-
 // AddTask starts task, and stops it with the replica. runRound must return once Context ends.
 // AddTask is called before the replica is given to its host.
 func (r *Replica) AddTask(task *wait.Task, delay time.Duration, runRound func() time.Duration) {
@@ -131,6 +130,7 @@ func (r *Replica) loadCheckpoint() error {
 		return err
 	}
 	r.checkpoint, r.catalog = position, catalog.New(r.rows, position.Index, r)
+	r.resizeRowCache()
 	r.extentChangeIndex = position.Index
 	r.extents.reset()
 	r.scanSignal.Notify()

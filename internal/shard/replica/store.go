@@ -56,7 +56,7 @@ type Store struct {
 	config    Config
 	catalogs  *catalogdb.DB
 	replicas  sync.Map // model.ShardID -> *Replica
-	stopScrub context.CancelFunc
+	stopLoops context.CancelFunc
 
 	replaySlots        *semaphore.Weighted
 	databaseWriteSlots *semaphore.Weighted
@@ -75,11 +75,12 @@ func Open(config Config) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{
-		config: config, catalogs: catalogs, stopScrub: cancel,
+		config: config, catalogs: catalogs, stopLoops: cancel,
 		replaySlots: semaphore.NewWeighted(maxConcurrentReplays), databaseWriteSlots: semaphore.NewWeighted(maxConcurrentDatabaseWrites),
 		databaseScanSlots: semaphore.NewWeighted(maxConcurrentDatabaseScans),
 	}
 	go s.runScrub(ctx)
+	go s.watchDiskPressure(ctx)
 	return s, nil
 }
 
@@ -100,7 +101,7 @@ func (s *Store) RegisterMethods(workerMux *transport.Mux) {
 
 // Close stops the replicas' background work. It follows the host's Close.
 func (s *Store) Close() error {
-	s.stopScrub()
+	s.stopLoops()
 	for _, value := range s.replicas.Range {
 		value.(*Replica).stop()
 	}

@@ -136,6 +136,8 @@ type ListCall struct {
 	Limit     int
 	// IncludesRestorable is that of ListRequest.
 	IncludesRestorable bool `msg:",omitempty"`
+	// PageSize, unless it is 0, lets the leader omit the records after the first PageSize of all Shards.
+	PageSize int `msg:",omitempty"`
 }
 
 // Repositories is a list of records in name order.

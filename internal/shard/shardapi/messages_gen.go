@@ -3079,12 +3079,16 @@ func (z *IdempotencyRecordResponse) Msgsize() (s int) {
 func (z *ListCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.IncludesRestorable == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.PageSize == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3128,6 +3132,11 @@ func (z *ListCall) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "IncludesRestorable"
 			o = append(o, 0xb2, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendBool(o, z.IncludesRestorable)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "PageSize"
+			o = append(o, 0xa8, 0x50, 0x61, 0x67, 0x65, 0x53, 0x69, 0x7a, 0x65)
+			o = msgp.AppendInt(o, z.PageSize)
 		}
 	}
 	return
@@ -3206,6 +3215,12 @@ func (z *ListCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IncludesRestorable")
 				return
 			}
+		case "PageSize":
+			z.PageSize, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PageSize")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3224,7 +3239,7 @@ func (z *ListCall) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 7 + z.Labels.Msgsize() + 6 + msgp.IntSize + 19 + msgp.BoolSize
+	s += 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 7 + z.Labels.Msgsize() + 6 + msgp.IntSize + 19 + msgp.BoolSize + 9 + msgp.IntSize
 	return
 }
 

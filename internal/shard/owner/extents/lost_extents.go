@@ -11,7 +11,6 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/replica"
 )
 
@@ -79,7 +78,7 @@ func (l Leader) SearchLostExtents() (time.Duration, error) {
 		return lostExtentSearchInterval, nil //nolint:nilerr // The replica's first scan is still running.
 	}
 	if !slices.ContainsFunc(unavailable, func(extent catalog.PublishedExtent) bool { return extent.IsLost }) {
-		return kernel.MaintenanceInterval, nil
+		return l.GetIdleInterval(), nil
 	}
 	for _, node := range l.Config.Directory.GetReplicas(l.ShardID) {
 		_, restoreErr := l.restoreExtents(l.Context, node)

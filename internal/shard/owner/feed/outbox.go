@@ -35,9 +35,9 @@ type outbox struct {
 	isTrimRequested bool
 }
 
-// runOutbox queues what earlier leaders have left, and trims the outbox.
-func (s *shardState) runOutbox() {
-	s.service.RunLeaderLoop(s.Shard, "outbox", s.outboxSignal, func(l Leader) (time.Duration, error) {
+// startOutbox queues what earlier leaders have left, and trims the outbox.
+func (s *shardState) startOutbox() {
+	s.service.StartLeaderLoop(s.Shard, "outbox", &s.outboxSignal, func(l Leader) (time.Duration, error) {
 		current := s.Outbox.Load()
 		if current == nil || current.Leader.Term != l.Term {
 			current = &outbox{Leader: l, trimmedAt: time.Now(), unrecordedDeliveries: map[model.ShardID]model.FeedCursor{}}
@@ -48,7 +48,7 @@ func (s *shardState) runOutbox() {
 		if max(queuedCount, trimmedCount) == OutboxPageSize {
 			return 0, trimErr
 		}
-		return kernel.MaintenanceInterval, errors.Join(queueErr, trimErr)
+		return l.GetIdleInterval(), errors.Join(queueErr, trimErr)
 	})
 }
 
@@ -81,11 +81,11 @@ func (o *outbox) queueEvents() (queuedCount int, err error) {
 	return len(events), err
 }
 
-// trimDelivered waits for a full page or for MaintenanceInterval, so that its entry is shared by many pushes.
+// trimDelivered waits for a full page or for most of MaintenanceInterval, so that its entry is shared by many pushes.
 func (o *outbox) trimDelivered() (trimmedCount int, err error) {
 	o.Mutex.Lock()
 	indexes := o.DeliveredIndexes[:min(len(o.DeliveredIndexes), OutboxPageSize)]
-	if len(indexes) == 0 || len(indexes) < OutboxPageSize && time.Since(o.trimmedAt) < kernel.MaintenanceInterval && !o.isTrimRequested {
+	if len(indexes) == 0 || len(indexes) < OutboxPageSize && time.Since(o.trimmedAt) < kernel.MaintenanceInterval*2/3 && !o.isTrimRequested {
 		o.Mutex.Unlock()
 		return 0, nil
 	}

@@ -29,16 +29,16 @@ type shardState struct {
 	Feeds        feedBuffer
 	Streams      eventStreams
 	Outbox       atomic.Pointer[outbox]
-	outboxSignal wait.Signal
+	outboxSignal wait.Task
 }
 
 // NewService adds the feature to node.
 func NewService(node *kernel.Node) *Service {
 	s := new(Service)
 	s.Feature = kernel.AddFeature(node, func(shard *kernel.Shard) func(kernel.Leader) Leader {
-		state := &shardState{Shard: shard, service: s, outboxSignal: wait.NewSignal()}
+		state := &shardState{Shard: shard, service: s}
 		shard.AddObserver(state)
-		shard.AddTask(state.runOutbox)
+		shard.AddTask(state.startOutbox)
 		return func(l kernel.Leader) Leader { return Leader{l, s, state} }
 	})
 	return s

@@ -11,7 +11,6 @@ import (
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/support/metrics"
 )
@@ -28,17 +27,17 @@ const (
 	maxConcurrentUnpins = 64
 )
 
-// runMaintenance collects abandoned stages and forks, deleted repositories and their pins.
-func (s *shardState) runMaintenance() {
+// startMaintenance collects abandoned stages and forks, deleted repositories and their pins.
+func (s *shardState) startMaintenance() {
 	var pinCursor catalog.PinKey
 	reconciledAt := time.Now()
-	s.service.RunLeaderLoop(s.Shard, "collection", s.MaintenanceSignal, func(l Leader) (time.Duration, error) {
+	s.service.StartLeaderLoop(s.Shard, "collection", &s.MaintenanceSignal, func(l Leader) (time.Duration, error) {
 		err := errors.Join(l.service.extents.Bind(l.Leader).DiscardStages(), l.FinalizeRepositories())
-		if time.Since(reconciledAt) >= kernel.MaintenanceInterval {
+		if time.Since(reconciledAt) >= l.GetIdleInterval()*2/3 { // An idle round can come a quarter early.
 			reconciledAt = time.Now()
 			err = errors.Join(err, l.ReconcilePins(&pinCursor))
 		}
-		return kernel.MaintenanceInterval, err
+		return l.GetIdleInterval(), err
 	})
 }
 

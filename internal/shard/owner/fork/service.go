@@ -51,7 +51,7 @@ func NewService(node *kernel.Node, extents *extents.Service) *Service {
 	s.Feature = kernel.AddFeature(node, func(shard *kernel.Shard) func(kernel.Leader) Leader {
 		state := &shardState{Shard: shard, service: s, unpinSlots: semaphore.NewWeighted(maxConcurrentUnpins)}
 		shard.AddObserver(state)
-		shard.AddTask(state.runMaintenance)
+		shard.AddTask(state.startMaintenance)
 		return func(l kernel.Leader) Leader { return Leader{l, s, state} }
 	})
 	return s

@@ -36,10 +36,10 @@ type RunningCollection struct {
 	ForkDeadline time.Time
 }
 
-// runHousekeeping collects the garbage whose retention has ended, and reviews lineages.
-func (s *shardState) runHousekeeping() {
-	s.service.RunLeaderLoop(s.Shard, "housekeeping", s.housekeepingSignal, func(l Leader) (time.Duration, error) {
-		interval := min(max(l.Config.UnreachableRetention, kernel.RetryInterval), kernel.MaintenanceInterval)
+// startHousekeeping collects the garbage whose retention has ended, and reviews lineages.
+func (s *shardState) startHousekeeping() {
+	s.service.StartLeaderLoop(s.Shard, "housekeeping", &s.housekeepingSignal, func(l Leader) (time.Duration, error) {
+		interval := min(max(l.Config.UnreachableRetention, kernel.RetryInterval), l.GetIdleInterval())
 		if _, err := l.ReadClock(); err != nil { // A node that has just started has no estimate yet.
 			return 0, err
 		}

@@ -54,7 +54,7 @@ type shardState struct {
 	*kernel.Shard
 	kernel.BaseObserver
 	service            *Service
-	housekeepingSignal wait.Signal
+	housekeepingSignal wait.Task
 	compactions        singleflight.Group
 	Collections        sync.Map // model.RepoID -> *RunningCollection
 }
@@ -66,9 +66,9 @@ func NewService(node *kernel.Node, extents *extents.Service, fork *fork.Service)
 		compactionSlots: scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),
 	}
 	s.Feature = kernel.AddFeature(node, func(shard *kernel.Shard) func(kernel.Leader) Leader {
-		state := &shardState{Shard: shard, service: s, housekeepingSignal: wait.NewSignal()}
+		state := &shardState{Shard: shard, service: s}
 		shard.AddObserver(state)
-		shard.AddTask(state.runHousekeeping)
+		shard.AddTask(state.startHousekeeping)
 		return func(l kernel.Leader) Leader { return Leader{l, s, state} }
 	})
 	return s

@@ -21,7 +21,7 @@ type Shard struct {
 	Replica *replica.Replica
 	// MaintenanceSignal reports an abandoned stage or fork, or a released repository. RecoverySignal reports a new
 	// recovery epoch or a lost extent.
-	MaintenanceSignal, RecoverySignal wait.Signal
+	MaintenanceSignal, RecoverySignal wait.Task
 
 	node *Node
 	// bindings has a func(Leader) L for each Feature[L].
@@ -36,7 +36,7 @@ type Shard struct {
 
 // OpenShard opens the local replica of a data shard and starts the features' tasks, which end with the replica.
 func (n *Node) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.StateMachine, error) {
-	s := &Shard{ShardID: id, Config: n.Config, Router: n.Router, MaintenanceSignal: wait.NewSignal(), RecoverySignal: wait.NewSignal(), node: n}
+	s := &Shard{ShardID: id, Config: n.Config, Router: n.Router, node: n}
 	for _, openFeature := range n.openFeatures {
 		s.bindings = append(s.bindings, openFeature(s))
 	}
@@ -44,16 +44,17 @@ func (n *Node) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.Stat
 	if s.Replica, err = n.Config.Replicas.OpenReplica(host, id, s.observers); err != nil {
 		return nil, err
 	}
-	for _, task := range s.tasks {
-		s.Replica.StartTask(task)
+	for _, startTask := range s.tasks {
+		startTask()
 	}
+	s.tasks = nil
 	n.shards.Store(id, s)
 	context.AfterFunc(s.Replica.Context(), func() { n.shards.CompareAndDelete(id, s) })
 	return s.Replica, nil
 }
 
-// AddTask has run called once the replica is open. Only the open function of a Feature may call it.
-func (s *Shard) AddTask(run func()) { s.tasks = append(s.tasks, run) }
+// AddTask has start called once the replica is open. start must not block. Only the open function of a Feature may call it.
+func (s *Shard) AddTask(start func()) { s.tasks = append(s.tasks, start) }
 
 // AddObserver reports the replica's changes to observer. Only the open function of a Feature may call it.
 func (s *Shard) AddObserver(observer replica.Observer) { s.observers = append(s.observers, observer) }

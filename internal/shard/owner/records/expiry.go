@@ -6,20 +6,19 @@ import (
 	"time"
 
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/support/failpoint"
 )
 
-// runExpiry deletes repositories and rows whose time has passed, and continues the collection of
-// extents. Unlike runMaintenance it calls no other shard, so an unavailable one cannot delay it.
-func (s *shardState) runExpiry() {
-	s.service.RunLeaderLoop(s.Shard, "expiry", s.expirySignal, func(l Leader) (time.Duration, error) {
+// startExpiry deletes repositories and rows whose time has passed, and continues the collection of
+// extents. Unlike startMaintenance it calls no other shard, so an unavailable one cannot delay it.
+func (s *shardState) startExpiry() {
+	s.service.StartLeaderLoop(s.Shard, "expiry", &s.expirySignal, func(l Leader) (time.Duration, error) {
 		if _, err := l.ReadClock(); err != nil {
 			return 0, err
 		}
 		// An expiry that is scheduled after ExpireRows has read the catalog must signal the loop.
-		s.expiryCheckTime.Store(l.GetEarliestTime() + kernel.MaintenanceInterval.Milliseconds())
+		s.expiryCheckTime.Store(l.GetEarliestTime() + l.GetIdleInterval().Milliseconds())
 		interval, err := l.ExpireRows()
 		s.expiryCheckTime.Store(l.GetEarliestTime() + interval.Milliseconds())
 		if isDue, _ := replica.QueryCatalog(s.Replica, (*catalog.Catalog).NeedsCollection); isDue && err == nil {
@@ -34,7 +33,7 @@ func (s *shardState) runExpiry() {
 func (l Leader) ExpireRows() (time.Duration, error) {
 	next, err := replica.QueryCatalog(l.Replica, (*catalog.Catalog).GetNextExpiry)
 	if err != nil || next == 0 {
-		return kernel.MaintenanceInterval, err
+		return l.GetIdleInterval(), err
 	}
 	bounds, err := l.ReadClock()
 	if err != nil {
@@ -42,7 +41,7 @@ func (l Leader) ExpireRows() (time.Duration, error) {
 	}
 	now := bounds.Earliest
 	if now < next {
-		return time.Duration(min(next-now, kernel.MaintenanceInterval.Milliseconds())) * time.Millisecond, nil
+		return time.Duration(min(next-now, l.GetIdleInterval().Milliseconds())) * time.Millisecond, nil
 	}
 	count, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) int { return c.CountExpired(now) })
 	if err := cmp.Or(err, l.service.fork.MaintenanceRate.WaitN(l.Context, count)); err != nil {

@@ -2,8 +2,11 @@ package records
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
@@ -34,29 +37,39 @@ func (s *Service) listRepositories(ctx context.Context, host *multiraft.Host, ca
 		return nil, err
 	}
 	var repositories shardapi.Repositories
+	var lastName string
 	for _, l := range leaders {
-		page, err := s.Bind(l).readPage(call)
+		page, err := s.Bind(l).readPage(call, lastName)
 		if err != nil {
 			return nil, err
 		}
 		repositories = append(repositories, page...)
+		// Otherwise each of thousands of shards would be read, and sent, up to call.Limit.
+		if call.PageSize > 0 && !call.IncludesRestorable && len(repositories) > call.PageSize+call.PageSize/2 {
+			slices.SortFunc(repositories, func(a, b *model.Repository) int { return strings.Compare(a.Name, b.Name) })
+			repositories, lastName = repositories[:call.PageSize], repositories[call.PageSize-1].Name
+		}
 	}
 	return &repositories, nil
 }
 
-func (l Leader) readPage(call *shardapi.ListCall) (page shardapi.Repositories, err error) {
+func (l Leader) readPage(call *shardapi.ListCall, lastName string) (page shardapi.Repositories, err error) {
 	err = l.Replica.ViewCatalog(func(c *catalog.Catalog) error {
-		page = listRecords(c, call)
+		page = listRecords(c, call, lastName)
 		return kernel.CheckToken(c, call.Token)
 	})
 	return page, err
 }
 
-func listRecords(c *catalog.Catalog, call *shardapi.ListCall) (page shardapi.Repositories) {
+// listRecords may omit the names after lastName, unless that is empty.
+func listRecords(c *catalog.Catalog, call *shardapi.ListCall, lastName string) (page shardapi.Repositories) {
 	if call.IncludesRestorable {
 		return c.ListWithRestorable(call.Prefix, call.AfterName, call.Limit)
 	}
 	for repository := range c.ListByLabels(call.Labels, call.Prefix, call.AfterName) {
+		if lastName != "" && repository.Name > lastName {
+			break
+		}
 		if page = append(page, repository); len(page) >= call.Limit {
 			break
 		}

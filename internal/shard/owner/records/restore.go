@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	diskPressureCheckInterval = 5 * time.Second
 	// One round of ReclaimSpace ends after reclaimBatchSize repositories or ReclaimBatchBytes.
 	reclaimBatchSize  = 64
 	ReclaimBatchBytes = 64 << 20
@@ -83,25 +82,24 @@ func (l Leader) RestoreRepository(ctx context.Context, call *shardapi.ChangeCall
 	})
 }
 
-// runReclamation asks the leader to end restore windows while this replica's disk is nearly full. It
+// startReclamation asks the leader to end restore windows while this replica's disk is nearly full. It
 // runs on followers too, because a node with a full disk gives up its leaderships.
-func (s *shardState) runReclamation() {
-	ctx, reporter := s.Replica.Context(), s.Replica.NewTaskReporter("reclamation")
-	for interval := diskPressureCheckInterval; wait.Sleep(ctx, interval); {
-		interval = diskPressureCheckInterval
-		if group, err := s.Replica.GetGroup(); err == nil && len(group.GetStatus().Learners) > 0 {
+func (s *shardState) startReclamation() {
+	reporter := s.Replica.NewTaskReporter("reclamation")
+	s.Replica.AddTask(&s.Replica.DiskPressureTask, 0, func() time.Duration {
+		if group, err := s.Replica.GetGroup(); err == nil && len(group.GetRole().Learners) > 0 {
 			s.Config.Disk.RecordReplicaMove()
 		}
 		if !s.Config.Disk.MustEndRestoreWindows() {
-			continue
+			return wait.Never
 		}
-		hasRestorable, _ := replica.QueryCatalog(s.Replica, func(c *catalog.Catalog) bool { return len(c.ListLargestRestorable(1)) > 0 })
-		if hasRestorable {
-			_, err := router.Call(ctx, s.Router, reclaimSpaceMethod, &kernel.ShardCall{Shard: s.ShardID})
-			reporter.ReportResult(err)
-			interval = kernel.RetryInterval
+		if hasRestorable, _ := replica.QueryCatalog(s.Replica, func(c *catalog.Catalog) bool { return len(c.ListLargestRestorable(1)) > 0 }); !hasRestorable {
+			return wait.Never
 		}
-	}
+		_, err := router.Call(s.Replica.Context(), s.Router, reclaimSpaceMethod, &kernel.ShardCall{Shard: s.ShardID})
+		reporter.ReportResult(err)
+		return kernel.RetryInterval
+	})
 }
 
 // ReclaimSpace ends the restore windows of the largest deleted repositories, which frees the most for the fewest.

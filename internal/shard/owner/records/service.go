@@ -31,8 +31,8 @@ type shardState struct {
 	*kernel.Shard
 	kernel.BaseObserver
 	service      *Service
-	expirySignal wait.Signal
-	// expiryCheckTime is when runExpiry runs next without a signal, in Unix milliseconds.
+	expirySignal wait.Task
+	// expiryCheckTime is when the expiry runs next without a signal, in Unix milliseconds.
 	expiryCheckTime atomic.Int64
 }
 
@@ -40,10 +40,10 @@ type shardState struct {
 func NewService(node *kernel.Node, feed *feed.Service, fork *fork.Service) *Service {
 	s := &Service{feed: feed, fork: fork}
 	s.Feature = kernel.AddFeature(node, func(shard *kernel.Shard) func(kernel.Leader) Leader {
-		state := &shardState{Shard: shard, service: s, expirySignal: wait.NewSignal()}
+		state := &shardState{Shard: shard, service: s}
 		shard.AddObserver(state)
-		shard.AddTask(state.runExpiry)
-		shard.AddTask(state.runReclamation)
+		shard.AddTask(state.startExpiry)
+		shard.AddTask(state.startReclamation)
 		return func(l kernel.Leader) Leader { return Leader{l, s, state} }
 	})
 	return s

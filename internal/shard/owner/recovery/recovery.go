@@ -30,8 +30,8 @@ const (
 // errRevocationsComplete ends the copy from the other shards.
 var errRevocationsComplete = errors.New("a shard has supplied every revocation")
 
-func (s *Service) runPinRebuild(shard *kernel.Shard) {
-	s.RunLeaderLoop(shard, "recovery", shard.RecoverySignal, func(l Leader) (time.Duration, error) {
+func (s *Service) startPinRebuild(shard *kernel.Shard) {
+	s.StartLeaderLoop(shard, "recovery", &shard.RecoverySignal, func(l Leader) (time.Duration, error) {
 		recovery, err := replica.QueryCatalog(l.Replica, (*catalog.Catalog).GetPinRebuild)
 		if err != nil {
 			return 0, err
