@@ -15,7 +15,6 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/support/failpoint"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -146,9 +145,7 @@ func TestPrune_countsAForkWhoseTwoAncestorsArePurgedDuringTheCount(t *testing.T)
 	}})
 	require.True(t, f.isCommitReadable("team/task", secretCommit))
 	require.Positive(t, f.pruneNow("team/base").RetainingForks)
-	knownbug.ExpectFailure(t, "a count misses a fork whose two ancestors are purged meanwhile", func(t require.TestingT) {
-		require.Positive(t, result.RetainingForks)
-	})
+	require.Positive(t, result.RetainingForks)
 }
 
 func TestSearchObjects_omitsARepositoryThatIsPurgedDuringTheSearch(t *testing.T) {

@@ -40,6 +40,7 @@ type Catalog struct {
 	hasRevocations bool
 	// restoredForkIndex is the result of GetRestoredForkIndex.
 	restoredForkIndex uint64
+	claims            claimIndexes
 	recovery          PinRebuild
 	observer          Observer
 }
@@ -88,7 +89,7 @@ func New(store Store, applied uint64, observer Observer) *Catalog {
 	if c.attempts = getRow[attemptLog](&c.overlay, attemptLogKey); c.attempts == nil {
 		c.attempts = new(attemptLog)
 	}
-	c.recovery, c.restoredForkIndex = c.loadRecovery(), applied
+	c.recovery, c.restoredForkIndex, c.claims.loadedAt = c.loadRecovery(), applied, applied
 	_, revocation := findFirstRow[numberRow](&c.overlay, revocationTable, "")
 	c.hasRevocations, c.hasRetiredIndex = revocation != nil, getRow[numberRow](&c.overlay, retiredIndexKey) != nil
 	return c

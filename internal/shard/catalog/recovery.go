@@ -81,6 +81,7 @@ func (c *Catalog) rebuildPins(claims []PinClaim, version model.ClusterVersion) {
 		if !c.CanRebuildPin(claim, version) {
 			continue
 		}
+		c.recordClaim(claim.Key.Parent)
 		if first := getRow[Pin](&c.overlay, makePinKey(claim.Key)); first != nil {
 			c.addUpdatePin(claim.Key, *first, &Pin{Seq: claim.Seq, IsDirect: claim.IsDirect})
 			continue
@@ -100,6 +101,9 @@ func (c *Catalog) recordPinnedAncestors(claims []PinClaim) {
 			fork := *current
 			fork.PinnedAncestors = append(slices.Clip(fork.PinnedAncestors), claim.Key.Parent)
 			c.putRepository(&fork)
+			if IsUnknownAncestorID(claim.Key.Parent) {
+				c.recordClaim(claim.Key.Parent)
+			}
 		}
 	}
 }

@@ -38,7 +38,7 @@ const ForkCount Name = "fork-count"
 // CandidateCount is reached when a prune has visited the forks that pin a collected version, and no other.
 const CandidateCount Name = "candidate-count"
 
-// MovedForkCount is reached when a prune has listed the children of the visited forks again, and has not visited the new ones.
+// MovedForkCount is reached when a prune has found that forks have moved during its count, and has not visited them.
 const MovedForkCount Name = "moved-fork-count"
 
 // CatalogWrite is reached when a checkpoint has written databases and has not written the catalog.

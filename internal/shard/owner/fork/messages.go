@@ -55,6 +55,16 @@ type retainingResponse struct {
 	Children []model.RepoID
 	// Candidates lists all their own forks, without retainingCall.HasCandidates.
 	Candidates []model.RepoID `msg:",omitempty"`
+	// Listings has an element for each of the call's forks. Release 06eae7c omits it.
+	Listings []listing `msg:",omitempty"`
+}
+
+// listing states that the children of ID were listed while its catalog.Catalog.GetClaimIndex was ClaimIndex.
+type listing struct {
+	ID         model.RepoID
+	ClaimIndex uint64
+	// IsLeaf is set if ID had no descendant. Then only a later fork can claim a pin on it.
+	IsLeaf bool
 }
 
 // scanUnlinkedMethod answers with retainingResponse.Children. It needs cluster version 5.

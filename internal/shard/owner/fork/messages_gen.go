@@ -658,6 +658,80 @@ func (z checkForkResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *listing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "ID"
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	// string "ClaimIndex"
+	o = append(o, 0xaa, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = msgp.AppendUint64(o, z.ClaimIndex)
+	// string "IsLeaf"
+	o = append(o, 0xa6, 0x49, 0x73, 0x4c, 0x65, 0x61, 0x66)
+	o = msgp.AppendBool(o, z.IsLeaf)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *listing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			bts, err = z.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "ClaimIndex":
+			z.ClaimIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClaimIndex")
+				return
+			}
+		case "IsLeaf":
+			z.IsLeaf, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsLeaf")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *listing) Msgsize() (s int) {
+	s = 1 + 3 + z.ID.Msgsize() + 11 + msgp.Uint64Size + 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *pinResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -950,8 +1024,8 @@ func (z *retainingCall) Msgsize() (s int) {
 func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.DeletedForks == nil {
 		zb0001Len--
@@ -960,6 +1034,10 @@ func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Candidates == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Listings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1007,6 +1085,27 @@ func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Candidates", za0004)
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Listings"
+			o = append(o, 0xa8, 0x4c, 0x69, 0x73, 0x74, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Listings)))
+			for za0005 := range z.Listings {
+				// map header, size 3
+				// string "ID"
+				o = append(o, 0x83, 0xa2, 0x49, 0x44)
+				o, err = z.Listings[za0005].ID.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Listings", za0005, "ID")
+					return
+				}
+				// string "ClaimIndex"
+				o = append(o, 0xaa, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x49, 0x6e, 0x64, 0x65, 0x78)
+				o = msgp.AppendUint64(o, z.Listings[za0005].ClaimIndex)
+				// string "IsLeaf"
+				o = append(o, 0xa6, 0x49, 0x73, 0x4c, 0x65, 0x61, 0x66)
+				o = msgp.AppendBool(o, z.Listings[za0005].IsLeaf)
 			}
 		}
 	}
@@ -1113,6 +1212,60 @@ func (z *retainingResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Listings":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Listings")
+				return
+			}
+			if cap(z.Listings) >= int(zb0006) {
+				z.Listings = (z.Listings)[:zb0006]
+			} else {
+				z.Listings = make([]listing, zb0006)
+			}
+			for za0005 := range z.Listings {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Listings", za0005)
+					return
+				}
+				for zb0007 > 0 {
+					zb0007--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Listings", za0005)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						bts, err = z.Listings[za0005].ID.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Listings", za0005, "ID")
+							return
+						}
+					case "ClaimIndex":
+						z.Listings[za0005].ClaimIndex, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Listings", za0005, "ClaimIndex")
+							return
+						}
+					case "IsLeaf":
+						z.Listings[za0005].IsLeaf, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Listings", za0005, "IsLeaf")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Listings", za0005)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1142,6 +1295,10 @@ func (z *retainingResponse) Msgsize() (s int) {
 	s += 11 + msgp.ArrayHeaderSize
 	for za0004 := range z.Candidates {
 		s += z.Candidates[za0004].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0005 := range z.Listings {
+		s += 1 + 3 + z.Listings[za0005].ID.Msgsize() + 11 + msgp.Uint64Size + 7 + msgp.BoolSize
 	}
 	return
 }

@@ -2,6 +2,7 @@ package fork
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -24,6 +25,8 @@ const (
 	// maxRetainingForks is the highest count, and also that of a walk which could not be completed.
 	maxRetainingForks = 20_000
 	retainingPageSize = 512
+	// maxWalkPasses bounds how often a walk continues with the forks that have moved meanwhile.
+	maxWalkPasses = 8
 )
 
 // allVersions makes catalog.Catalog.ListRetainingForks return every fork.
@@ -32,7 +35,10 @@ var allVersions = model.CollectedVersions{End: math.MaxUint64}
 // forkWalk visits each possible descendant of a repository once.
 type forkWalk struct {
 	Leader
+	root      *model.Repository
 	isVisited map[model.RepoID]bool
+	// claimIndexes has the ClaimIndex of the last listing of each repository that had descendants.
+	claimIndexes map[model.RepoID]uint64
 	// result collects the forks that the responses name, and otherChildren their retainingResponse.Candidates.
 	result        *shardapi.CollectResponse
 	otherChildren []model.RepoID
@@ -49,10 +55,11 @@ func (l Leader) FindRetainingForks(ctx context.Context, repository *model.Reposi
 	}
 	ctx, cancel := context.WithTimeout(ctx, transport.ShortTimeout)
 	defer cancel()
-	walk := &forkWalk{Leader: l, result: result, isVisited: map[model.RepoID]bool{state.ID: true}}
+	walk := &forkWalk{Leader: l, root: repository, result: result, isVisited: map[model.RepoID]bool{state.ID: true}}
 	var pinning []model.RepoID
 	children, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) []model.RepoID {
 		walk.isIncomplete = c.GetPinRebuild().MayLackPins()
+		walk.claimIndexes = map[model.RepoID]uint64{state.ID: c.GetClaimIndex(state.ID)}
 		pinning = c.ListRetainingForks(state.ID, state.ID, state.Collected, maxRetainingForks)
 		return c.ListRetainingForks(state.ID, state.ID, allVersions, maxRetainingForks)
 	})
@@ -67,8 +74,6 @@ func (l Leader) FindRetainingForks(ctx context.Context, repository *model.Reposi
 	count = max(count, min(len(pinning), 1)) // A purged fork keeps the bytes until it has released its pin.
 
 	if l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
-		unlinked, err := l.listUnlinkedForks(ctx, repository)
-		children, walk.isIncomplete = append(children, unlinked...), walk.isIncomplete || err != nil
 		call.HasCandidates = true
 	} else {
 		call.Collected = allVersions // An older node cannot check a candidate, so each one counts.
@@ -84,19 +89,42 @@ func (l Leader) FindRetainingForks(ctx context.Context, repository *model.Reposi
 }
 
 // visitWithMovedForks is visitDescendants, repeated for the forks that have released a deleted parent meanwhile.
-// Such a fork first pins the nearest ancestor that is not deleted, whose children the walk may have listed already.
-func (w *forkWalk) visitWithMovedForks(ctx context.Context, call retainingCall, forks []model.RepoID) int {
-	count := w.visitDescendants(ctx, call, forks)
-	visitedByShard := map[model.ShardID][]model.RepoID{}
-	for id := range w.isVisited {
-		visitedByShard[id.Shard()] = append(visitedByShard[id.Shard()], id)
+//
+// Pins always lead to each descendant: a fork claims pins on its older ancestors before it releases one. So the walk has
+// missed a fork only if that has claimed a pin on a repository after the listing of its children. The walk therefore
+// ends once every claim index is unchanged since its listing. See journal/bugs/count-misses-moved-fork.md.
+func (w *forkWalk) visitWithMovedForks(ctx context.Context, call retainingCall, forks []model.RepoID) (count int) {
+	for range maxWalkPasses {
+		if call.HasCandidates {
+			forks = append(forks, w.listUnlinkedForks(ctx)...)
+		}
+		count += w.visitDescendants(ctx, call, forks)
+		listed, parentsByShard := maps.Clone(w.claimIndexes), map[model.ShardID][]model.RepoID{}
+		for id := range listed {
+			parentsByShard[id.Shard()] = append(parentsByShard[id.Shard()], id)
+		}
+		forks = nil
+		for _, response := range w.sendCalls(ctx, call, parentsByShard) {
+			forks = w.appendChildren(forks, response)
+		}
+		if maps.Equal(listed, w.claimIndexes) {
+			return count + w.visitDescendants(ctx, call, forks)
+		}
+		failpoint.WaitIfHeld(failpoint.MovedForkCount)
 	}
-	var children []model.RepoID
-	for _, response := range w.sendCalls(ctx, call, visitedByShard) {
-		children = append(children, response.Children...)
+	w.isIncomplete = true
+	return count
+}
+
+// appendChildren appends the children of response to forks, and records its listings and candidates.
+func (w *forkWalk) appendChildren(forks []model.RepoID, response *retainingResponse) []model.RepoID {
+	for _, listing := range response.Listings {
+		if _, isParent := w.claimIndexes[listing.ID]; isParent || !listing.IsLeaf {
+			w.claimIndexes[listing.ID] = listing.ClaimIndex
+		}
 	}
-	failpoint.WaitIfHeld(failpoint.MovedForkCount)
-	return count + w.visitDescendants(ctx, call, children)
+	w.otherChildren = append(w.otherChildren, response.Candidates...)
+	return append(forks, response.Children...)
 }
 
 // visitDescendants sends call for forks and, level by level, for the children that the responses name.
@@ -116,7 +144,7 @@ func (w *forkWalk) visitDescendants(ctx context.Context, call retainingCall, for
 			count += response.ReadableCount
 			w.result.RetainingForkNames = append(w.result.RetainingForkNames, response.LiveNames...)
 			w.result.RetainingDeletedForks = append(w.result.RetainingDeletedForks, response.DeletedForks...)
-			forks, w.otherChildren = append(forks, response.Children...), append(w.otherChildren, response.Candidates...)
+			forks = w.appendChildren(forks, response)
 		}
 	}
 	return count
@@ -136,6 +164,9 @@ func (w *forkWalk) sendCalls(ctx context.Context, template retainingCall, forksB
 				if err == nil {
 					*result = *response
 				}
+				for _, id := range page[len(result.Listings):] { // Release 06eae7c reports none, so it lists each fork twice.
+					result.Listings = append(result.Listings, listing{ID: id})
+				}
 				return err
 			})
 		}
@@ -151,6 +182,7 @@ func (l Leader) visitRetainingForks(ctx context.Context, call *retainingCall) (*
 	return response, l.viewRecoveredCatalog(ctx, func(c *catalog.Catalog) {
 		for _, id := range call.Forks {
 			fork := c.GetRepository(id)
+			response.Listings = append(response.Listings, listing{ID: id, ClaimIndex: c.GetClaimIndex(id), IsLeaf: fork == nil || fork.PinCount == 0})
 			if fork == nil {
 				continue
 			}

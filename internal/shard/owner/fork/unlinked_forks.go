@@ -30,38 +30,41 @@ const (
 // scanPosition names the unlinked forks that a shard can have: each new one changes it.
 type scanPosition struct{ term, restoredForkIndex uint64 }
 
-// listUnlinkedForks asks every shard for the records that may descend from repository without a pin that shows it.
-func (l Leader) listUnlinkedForks(ctx context.Context, repository *model.Repository) (forks []model.RepoID, err error) {
+// listUnlinkedForks asks every shard for the records that may descend from w.root without a pin that shows it.
+func (w *forkWalk) listUnlinkedForks(ctx context.Context) (forks []model.RepoID) {
 	var mutex sync.Mutex
-	err = l.Router.CallEachShard(ctx, func(ctx context.Context, shard model.ShardID) error {
+	repository := w.root
+	err := w.Router.CallEachShard(ctx, func(ctx context.Context, shard model.ShardID) error {
 		call := &UnlinkedCall{Shard: shard, Namespace: model.GetNamespace(repository.Name)}
 		call.RootID, call.IsRestored = repository.GetRootID(), repository.Origin != nil
-		response, err := router.Call(ctx, l.Router, scanUnlinkedMethod, call)
+		response, err := router.Call(ctx, w.Router, scanUnlinkedMethod, call)
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			forks = append(forks, response.Children...)
+			forks = w.appendChildren(forks, response)
 		}
 		return err
 	})
+	w.isIncomplete = w.isIncomplete || err != nil
 	ancestors := ListPinnedRepos(repository)
 	for _, layerID := range repository.State.Lineage.Ancestors {
 		ancestors = append(ancestors, layerID.Repo)
 	}
-	return slices.DeleteFunc(forks, func(id model.RepoID) bool { return slices.Contains(ancestors, id) }), err
+	return slices.DeleteFunc(forks, func(id model.RepoID) bool { return slices.Contains(ancestors, id) })
 }
 
 // ScanUnlinkedForks implements scanUnlinkedMethod. A shard without restored forks reads its records once in a term,
 // unless the repository of call was restored.
 func (l Leader) ScanUnlinkedForks(ctx context.Context, call *UnlinkedCall) (*retainingResponse, error) {
-	position := scanPosition{term: l.Term}
+	// A fork that releases an unlinked one becomes a child of the unknown ancestor.
+	position, unknown := scanPosition{term: l.Term}, listing{ID: catalog.GetUnknownAncestorID(l.ShardID)}
 	if err := l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		position.restoredForkIndex = c.GetRestoredForkIndex()
+		position.restoredForkIndex, unknown.ClaimIndex = c.GetRestoredForkIndex(), c.GetClaimIndex(unknown.ID)
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	response, parentPhases := new(retainingResponse), map[model.RepoID]model.Phase{}
+	response, parentPhases := &retainingResponse{Listings: []listing{unknown}}, map[model.RepoID]model.Phase{}
 	if !call.IsRestored && l.State.emptyScan.Load() == position {
 		return response, nil
 	}
