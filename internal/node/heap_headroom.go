@@ -37,12 +37,14 @@ func (h *heapHeadroom) computePercent(liveBytes uint64) int {
 // watchNextCollection adjusts the percentage after every later collection.
 func (h *heapHeadroom) watchNextCollection() {
 	runtime.AddCleanup(new(heapHeadroom), func(h *heapHeadroom) {
-		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 		metrics.Read(samples)
 		if percent := h.computePercent(max(samples[0].Value.Uint64(), heapBallastBytes)); percent != h.percent {
 			h.percent = percent
 			debug.SetGCPercent(percent)
 		}
+		metrics.Read(samples) // The percentage changes the goal.
+		requestHugePages(samples[1].Value.Uint64())
 		h.watchNextCollection()
 	}, h)
 }
