@@ -17,15 +17,15 @@ import (
 
 const (
 	resizeInterval = time.Second
-	// The newest worker is stopped after maxSparseCount checks in a row with less than
-	// sparseResidentBytes. The others then stay below two thirds of their budget.
+	// A third of the workers is stopped after maxSparseCount checks in a row find less than sparseResidentBytes
+	// in the newest. That is as long as an idle actor stays, so a new worker has received its share by then.
 	sparseResidentBytes = budget.ResidentBytes * 2 / 5
-	maxSparseCount      = 60
+	maxSparseCount      = 180
 )
 
 // sharedSet spreads repositories over the shared workers. Few workers batch more calls, but reloading
-// an evicted actor costs more than its push. So the set grows while the actors do not fit, and
-// shrinks after they have left. See journal/measurements/fleet-scenario.md.
+// an evicted actor costs more than its push. So the set doubles while the actors do not fit, and
+// shrinks after they have left. See journal/measurements/many-sessions.md.
 type sharedSet struct {
 	// The first activeCount of workers take calls. That is never less than minCount.
 	workers     []*sharedWorker
@@ -87,20 +87,33 @@ func (s *sharedSet) runResizeLoop(ctx context.Context) {
 				continue
 			}
 		}
-		switch change := policy.recordCheck(newest, current); {
-		case change > 0 && count < len(s.workers):
-			if _, err := s.workers[count].getProcess(); err != nil {
-				slog.Warn("cannot add a shared worker", "worker_count", count, "error", err)
-				continue
-			}
-			s.activeCount.Add(1)
-		case change < 0 && count > s.minCount:
-			s.activeCount.Add(-1)
-			// A call that still runs there afterwards is repeated in another worker.
-			wait.Sleep(ctx, resizeInterval)
-			if last := s.workers[count-1].current.Load(); last != nil {
-				last.stop()
-			}
+		switch newCount := min(max(policy.computeCount(count, newest, current), s.minCount), len(s.workers)); {
+		case newCount > count:
+			s.addWorkers(ctx, count, newCount)
+		case newCount < count:
+			s.removeWorkers(ctx, count, newCount)
+		}
+	}
+}
+
+// addWorkers keeps the workers that have started before a failure.
+func (s *sharedSet) addWorkers(ctx context.Context, count, newCount int) {
+	for ; count < newCount && ctx.Err() == nil; count++ {
+		if _, err := s.workers[count].getProcess(); err != nil {
+			slog.Warn("cannot add a shared worker", "worker_count", count, "error", err)
+			break
+		}
+	}
+	s.activeCount.Store(int32(count))
+}
+
+func (s *sharedSet) removeWorkers(ctx context.Context, count, newCount int) {
+	s.activeCount.Store(int32(newCount))
+	// A call that still runs there afterwards is repeated in another worker.
+	wait.Sleep(ctx, resizeInterval)
+	for _, removed := range s.workers[newCount:count] {
+		if running := removed.current.Load(); running != nil {
+			running.stop()
 		}
 	}
 }
@@ -112,8 +125,9 @@ type resizePolicy struct {
 	sparseCount   int
 }
 
-// recordCheck returns the change of the number of workers: 1, 0 or -1.
-func (p *resizePolicy) recordCheck(newest *process, current *actorStatistics) int {
+// computeCount returns the number of workers that should replace count. A new worker must fill up before
+// it shows that more are needed, which takes up to minutes, so adding one at a time would not keep up.
+func (p *resizePolicy) computeCount(count int, newest *process, current *actorStatistics) int {
 	if newest != p.watched {
 		*p = resizePolicy{watched: newest, evictionCount: current.EvictionCount}
 	}
@@ -124,9 +138,9 @@ func (p *resizePolicy) recordCheck(newest *process, current *actorStatistics) in
 	}
 	switch {
 	case hasEvicted:
-		return 1
+		return 2 * count
 	case p.sparseCount >= maxSparseCount:
-		return -1
+		return count * 2 / 3
 	}
-	return 0
+	return count
 }

@@ -20,19 +20,19 @@ func TestComputeJumpHash_movesKeyOnlyToNewIndex(t *testing.T) {
 	})
 }
 
-func TestResizePolicy_recordCheck(t *testing.T) {
+func TestResizePolicy_computeCount(t *testing.T) {
 	var policy resizePolicy
 	first, second := new(process), new(process)
-	require.Equal(t, 0, policy.recordCheck(first, &actorStatistics{EvictionCount: 7}), "the evictions precede the watch")
-	require.Equal(t, 1, policy.recordCheck(first, &actorStatistics{EvictionCount: 8}))
+	require.Equal(t, 6, policy.computeCount(6, first, &actorStatistics{EvictionCount: 7}), "the evictions precede the watch")
+	require.Equal(t, 12, policy.computeCount(6, first, &actorStatistics{EvictionCount: 8}))
 	for range 2 * maxSparseCount {
-		require.Equal(t, 0, policy.recordCheck(second, &actorStatistics{ResidentBytes: sparseResidentBytes}))
+		require.Equal(t, 6, policy.computeCount(6, second, &actorStatistics{ResidentBytes: sparseResidentBytes}))
 	}
 	for range maxSparseCount - 1 {
-		require.Equal(t, 0, policy.recordCheck(second, &actorStatistics{}))
+		require.Equal(t, 6, policy.computeCount(6, second, &actorStatistics{}))
 	}
-	require.Equal(t, -1, policy.recordCheck(second, &actorStatistics{}))
-	require.Equal(t, 0, policy.recordCheck(first, &actorStatistics{EvictionCount: 9}))
+	require.Equal(t, 4, policy.computeCount(6, second, &actorStatistics{}))
+	require.Equal(t, 6, policy.computeCount(6, first, &actorStatistics{EvictionCount: 9}))
 }
 
 func TestSharedSet_growsWhileActorsAreEvicted(t *testing.T) {
