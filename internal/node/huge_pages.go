@@ -16,9 +16,13 @@ var hugePagePacer = rate.Sometimes{Interval: 5 * time.Second}
 // The runtime allocates the lowest free address, so the heap fills the range that starts with the ballast
 // before its next collection anyway. Memory above that range is still returned to the kernel.
 func requestHugePages(goalBytes uint64) {
-	go hugePagePacer.Do(func() {
-		start := uintptr(unsafe.Pointer(unsafe.SliceData(heapBallast))) + heapBallastBytes
-		// Unlike MADV_HUGEPAGE, this makes no page fault wait for compaction. It changes no content, so it may fail at any point.
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, uintptr(max(goalBytes, heapBallastBytes)-heapBallastBytes), unix.MADV_COLLAPSE)
-	})
+	go hugePagePacer.Do(func() { _ = collapsePagesAfter(heapBallast, goalBytes) }) // Small pages only cost time.
+}
+
+// collapsePagesAfter converts the pages between the end of ballast and goalBytes from its start. That changes
+// no content. Unlike with MADV_HUGEPAGE, no later page fault waits for the compaction of memory.
+func collapsePagesAfter(ballast []byte, goalBytes uint64) unix.Errno {
+	start, ballastBytes := uintptr(unsafe.Pointer(unsafe.SliceData(ballast))), uintptr(len(ballast))
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, start+ballastBytes, max(uintptr(goalBytes), ballastBytes)-ballastBytes, unix.MADV_COLLAPSE)
+	return errno
 }

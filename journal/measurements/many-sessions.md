@@ -45,3 +45,15 @@ journal to its call's memory account.
 Each push asked twice whether its token has push records. The row is usually absent, and only absent revocations were cached, so both
 questions went to Pebble once a checkpoint had created tables there. That took 18 µs an operation, and moved the push advertisement
 off the goroutine that had received it. The absence is now cached. The cache also no longer reorders its entries on a hit.
+
+## Growing the pool of workers
+
+The pool added one worker whenever its newest one evicted an actor. That worker receives only its share of the pushes, so with 19 workers it needed over half a
+minute to fill, and every step took longer than the one before. In [the run at full size](full-size-main-job.md), nodes had reached 19 of the 64 workers
+that their memory allowed, and still reloaded an actor for nearly every push. The wrong guess there was that the limit was too low.
+
+The pool now doubles. Any excess is not wasted, because the object cache borrows what actors leave unused. A third of the workers stop once the
+newest has been under 40% full for three minutes, which is the time that a slow session needs to arrive in it.
+
+Not built: a table in the node that assigns each new actor to the emptiest worker. No actor would ever move, but the node would have to
+follow every eviction.
