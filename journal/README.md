@@ -52,6 +52,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [One hot repository](design/hot-repository.md)
 - [The HTTP fast path](design/http-fast-path.md)
 - [One HTTP server](design/http-server.md)
+- [Huge pages for the heap of a node](design/huge-pages.md)
 - [The push of `repo import`](design/import-push.md)
 - [A zlib decoder of our own](design/inflate.md)
 - [Checking the result of a rewrite](design/integrity-checks.md)
