@@ -80,10 +80,10 @@ func NewStore(format object.Format, cache *Cache, packs []*Pack) *Store {
 	return &Store{format: format, cache: cache, packs: packs}
 }
 
-// WithPack returns a view that also contains newest.
-func (s *Store) WithPack(newest *Pack) *Store {
+// WithPack returns a view that also contains the newer packs.
+func (s *Store) WithPack(newer ...*Pack) *Store {
 	extended := *s
-	extended.packs = slices.Concat(s.packs, []*Pack{newest})
+	extended.packs = slices.Concat(s.packs, newer)
 	return &extended
 }
 

@@ -27,6 +27,9 @@ func (h *Host) Ingest(ctx context.Context, request *actorapi.StageRequest) (*act
 	if err := h.requireExclusive("large push"); err != nil {
 		return nil, err
 	}
+	if len(request.Batch) > 0 {
+		return h.ingestBatch(ctx, request)
+	}
 	pushed, err := h.indexLargePack(ctx, request)
 	switch {
 	case errors.Is(err, pack.ErrMissingObject):

@@ -28,6 +28,8 @@ type pendingPack struct {
 	// the objects of Pack that its result needed, or is nil if there were none.
 	IsReduced   bool
 	ReducedPack *layer.Pack
+	// PushCount is the number of pushes in a batch pack.
+	PushCount int
 	// UnpackError is the reason why a pushed pack is invalid. LacksObjects is set if that
 	// is a link or delta base that the repository does not have.
 	UnpackError  string

@@ -318,9 +318,9 @@ func (z *compaction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pendingPack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "Pack"
-	o = append(o, 0x89, 0xa4, 0x50, 0x61, 0x63, 0x6b)
+	o = append(o, 0x8a, 0xa4, 0x50, 0x61, 0x63, 0x6b)
 	if z.Pack == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -372,6 +372,9 @@ func (z *pendingPack) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "PushCount"
+	o = append(o, 0xa9, 0x50, 0x75, 0x73, 0x68, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.PushCount)
 	// string "UnpackError"
 	o = append(o, 0xab, 0x55, 0x6e, 0x70, 0x61, 0x63, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
 	o = msgp.AppendString(o, z.UnpackError)
@@ -485,6 +488,12 @@ func (z *pendingPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "PushCount":
+			z.PushCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PushCount")
+				return
+			}
 		case "UnpackError":
 			z.UnpackError, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -535,6 +544,6 @@ func (z *pendingPack) Msgsize() (s int) {
 	} else {
 		s += z.ReducedPack.Msgsize()
 	}
-	s += 12 + msgp.StringPrefixSize + len(z.UnpackError) + 13 + msgp.BoolSize
+	s += 10 + msgp.IntSize + 12 + msgp.StringPrefixSize + len(z.UnpackError) + 13 + msgp.BoolSize
 	return
 }

@@ -22,6 +22,8 @@ type effectBuilder struct {
 	base           *layer.Layer
 	clusterVersion model.ClusterVersion
 	histories      branchHistories
+	// mergesPacks is set if no pushed pack will be stored as it is.
+	mergesPacks bool
 
 	inherited    *inheritance
 	store        *odb.Store
@@ -90,6 +92,11 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		requestCompactions(response, d.base)
 		return response, nil
 	}
+	if request.BatchPack != nil {
+		if isAdded, err := d.addBatchPack(ctx, request); !isAdded {
+			return &actorapi.PrepareResponse{RefusesBatchPack: true}, err
+		}
+	}
 	response := &actorapi.PrepareResponse{Results: make([]model.PushResult, len(request.Mutations))}
 	for index := range request.Mutations {
 		changeCount := len(d.effect.Changes)
@@ -101,6 +108,9 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		}
 		if err != nil {
 			return nil, err
+		}
+		if request.BatchPack != nil && !isFullyAccepted(response.Results[index]) {
+			return &actorapi.PrepareResponse{RefusesBatchPack: true}, nil
 		}
 		if err := d.attributeChanges(ctx, changeCount, request.Mutations[index].Pusher); err != nil {
 			return nil, err

@@ -117,7 +117,7 @@ func (p *push) indexSmallPack(ctx context.Context, data []byte) (*pendingPack, e
 		return &pendingPack{}, nil
 	}
 	indexPack := ingest.IndexSmallPack
-	if len(p.landings) > 0 {
+	if len(p.landings) > 0 || p.effectBuilder.mergesPacks {
 		indexPack = ingest.IndexLandingPack
 	}
 	index, extended, err := indexPack(ctx, p.store, data, p.mutation.AdmittedObjects...)

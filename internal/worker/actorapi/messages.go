@@ -19,6 +19,9 @@ const MaxCachedRefs = 512
 // MaxAncestors is the longest lineage without a large layer that Compact does not flatten.
 const MaxAncestors = 16
 
+// MinBatchPackPushes is the least number of pushes for which Ingest writes a batch pack.
+const MinBatchPackPushes = 2
+
 // Empty is a response without content.
 type Empty struct{}
 
@@ -119,6 +122,8 @@ type PrepareRequest struct {
 	Time int64
 	// KeepsLineage is that of StageRequest. The mutations then wait for no flattening.
 	KeepsLineage bool
+	// BatchPack, unless it is nil, is the StageResponse.PendingPack that has the objects of Mutations. These then have no packs.
+	BatchPack []byte `msg:",omitempty"`
 }
 
 // PrepareResponse is the decision on a PrepareRequest.
@@ -143,6 +148,8 @@ type PrepareResponse struct {
 	// Backlogged reports that nothing was decided, and Results is empty, because too
 	// many packs await compaction. A batch that contains the compaction is never refused.
 	Backlogged bool
+	// RefusesBatchPack reports that nothing was decided, because PrepareRequest.BatchPack cannot be stored.
+	RefusesBatchPack bool `msg:",omitempty"`
 }
 
 // CommitDiff states that the Pack of a mutation is exactly Commit and the objects in which that
@@ -187,6 +194,8 @@ type StageRequest struct {
 	AdmittedObjects []object.ID `msg:",omitempty"`
 	// Merge is the landing that Ingest receives the pack for, if that has HidesReplacedCommits.
 	Merge *Mutation `msg:",omitempty"`
+	// Batch, unless it is empty, makes Ingest merge the packs of these pushes, which are no landings, into a batch pack.
+	Batch []Mutation `msg:",omitempty"`
 }
 
 // CollectionRequest selects the unreachable objects to remove.
@@ -225,6 +234,8 @@ type StageResponse struct {
 	FlatteningError string
 	// RemovedObjectCount and RemovedBytes describe the result of a collection.
 	RemovedObjectCount, RemovedBytes int64
+	// IncludedPushes has, in ascending order, the indexes in StageRequest.Batch of the pushes whose objects the pack has.
+	IncludedPushes []int `msg:",omitempty"`
 	// UnpackError is the reason why Ingest rejected the pack.
 	UnpackError string
 }

@@ -2685,40 +2685,58 @@ func (z *Payload) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Repo"
-	o = append(o, 0x86, 0xa4, 0x52, 0x65, 0x70, 0x6f)
-	o, err = z.Repo.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Repo")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.BatchPack == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Mutations"
-	o = append(o, 0xa9, 0x4d, 0x75, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Mutations)))
-	for za0001 := range z.Mutations {
-		o, err = z.Mutations[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Repo"
+		o = append(o, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+		o, err = z.Repo.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Mutations", za0001)
+			err = msgp.WrapError(err, "Repo")
 			return
 		}
+		// string "Mutations"
+		o = append(o, 0xa9, 0x4d, 0x75, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Mutations)))
+		for za0001 := range z.Mutations {
+			o, err = z.Mutations[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Mutations", za0001)
+				return
+			}
+		}
+		// string "SizeBytes"
+		o = append(o, 0xa9, 0x53, 0x69, 0x7a, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.SizeBytes)
+		// string "ClusterVersion"
+		o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.ClusterVersion.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterVersion")
+			return
+		}
+		// string "Time"
+		o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, z.Time)
+		// string "KeepsLineage"
+		o = append(o, 0xac, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+		o = msgp.AppendBool(o, z.KeepsLineage)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "BatchPack"
+			o = append(o, 0xa9, 0x42, 0x61, 0x74, 0x63, 0x68, 0x50, 0x61, 0x63, 0x6b)
+			o = msgp.AppendBytes(o, z.BatchPack)
+		}
 	}
-	// string "SizeBytes"
-	o = append(o, 0xa9, 0x53, 0x69, 0x7a, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.SizeBytes)
-	// string "ClusterVersion"
-	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o, err = z.ClusterVersion.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ClusterVersion")
-		return
-	}
-	// string "Time"
-	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, z.Time)
-	// string "KeepsLineage"
-	o = append(o, 0xac, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
-	o = msgp.AppendBool(o, z.KeepsLineage)
 	return
 }
 
@@ -2789,6 +2807,12 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "KeepsLineage")
 				return
 			}
+		case "BatchPack":
+			z.BatchPack, bts, err = msgp.ReadBytesBytes(bts, z.BatchPack)
+			if err != nil {
+				err = msgp.WrapError(err, "BatchPack")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2807,7 +2831,7 @@ func (z *PrepareRequest) Msgsize() (s int) {
 	for za0001 := range z.Mutations {
 		s += z.Mutations[za0001].Msgsize()
 	}
-	s += 10 + msgp.Int64Size + 15 + z.ClusterVersion.Msgsize() + 5 + msgp.Int64Size + 13 + msgp.BoolSize
+	s += 10 + msgp.Int64Size + 15 + z.ClusterVersion.Msgsize() + 5 + msgp.Int64Size + 13 + msgp.BoolSize + 10 + msgp.BytesPrefixSize + len(z.BatchPack)
 	return
 }
 
@@ -2815,12 +2839,16 @@ func (z *PrepareRequest) Msgsize() (s int) {
 func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Event == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.RefusesBatchPack == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2894,6 +2922,11 @@ func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Backlogged"
 		o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67, 0x67, 0x65, 0x64)
 		o = msgp.AppendBool(o, z.Backlogged)
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "RefusesBatchPack"
+			o = append(o, 0xb0, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x73, 0x42, 0x61, 0x74, 0x63, 0x68, 0x50, 0x61, 0x63, 0x6b)
+			o = msgp.AppendBool(o, z.RefusesBatchPack)
+		}
 	}
 	return
 }
@@ -3038,6 +3071,12 @@ func (z *PrepareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Backlogged")
 				return
 			}
+		case "RefusesBatchPack":
+			z.RefusesBatchPack, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefusesBatchPack")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3066,7 +3105,7 @@ func (z *PrepareResponse) Msgsize() (s int) {
 	for za0003 := range z.CommitDiffs {
 		s += z.CommitDiffs[za0003].Msgsize()
 	}
-	s += 21 + msgp.BoolSize + 21 + msgp.BoolSize + 11 + msgp.BoolSize
+	s += 21 + msgp.BoolSize + 21 + msgp.BoolSize + 11 + msgp.BoolSize + 17 + msgp.BoolSize
 	return
 }
 
@@ -3256,8 +3295,8 @@ func (z SeqIndex) Msgsize() (s int) {
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.FormerTargets == nil {
 		zb0001Len--
@@ -3270,6 +3309,10 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Merge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Batch == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3382,6 +3425,18 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Merge.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Merge")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Batch"
+			o = append(o, 0xa5, 0x42, 0x61, 0x74, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Batch)))
+			for za0003 := range z.Batch {
+				o, err = z.Batch[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Batch", za0003)
 					return
 				}
 			}
@@ -3586,6 +3641,25 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Batch":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Batch")
+				return
+			}
+			if cap(z.Batch) >= int(zb0004) {
+				z.Batch = (z.Batch)[:zb0004]
+			} else {
+				z.Batch = make([]Mutation, zb0004)
+			}
+			for za0003 := range z.Batch {
+				bts, err = z.Batch[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Batch", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3630,44 +3704,69 @@ func (z *StageRequest) Msgsize() (s int) {
 	} else {
 		s += z.Merge.Msgsize()
 	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Batch {
+		s += z.Batch[za0003].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "Staged"
-	o = append(o, 0x88, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
-	o = msgp.AppendBytes(o, z.PendingPack)
-	// string "Blobs"
-	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
-	for za0001 := range z.Extents {
-		o, err = z.Extents[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Extents", za0001)
-			return
-		}
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.IncludedPushes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
-	// string "Rows"
-	o = append(o, 0xa4, 0x52, 0x6f, 0x77, 0x73)
-	o = msgp.AppendBytes(o, z.Rows)
-	// string "IsPartial"
-	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
-	o = msgp.AppendBool(o, z.IsPartial)
-	// string "FlatteningError"
-	o = append(o, 0xaf, 0x46, 0x6c, 0x61, 0x74, 0x74, 0x65, 0x6e, 0x69, 0x6e, 0x67, 0x45, 0x72, 0x72, 0x6f, 0x72)
-	o = msgp.AppendString(o, z.FlatteningError)
-	// string "RemovedObjectCount"
-	o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.RemovedObjectCount)
-	// string "RemovedBytes"
-	o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.RemovedBytes)
-	// string "UnpackError"
-	o = append(o, 0xab, 0x55, 0x6e, 0x70, 0x61, 0x63, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
-	o = msgp.AppendString(o, z.UnpackError)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Staged"
+		o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
+		o = msgp.AppendBytes(o, z.PendingPack)
+		// string "Blobs"
+		o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+		for za0001 := range z.Extents {
+			o, err = z.Extents[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Extents", za0001)
+				return
+			}
+		}
+		// string "Rows"
+		o = append(o, 0xa4, 0x52, 0x6f, 0x77, 0x73)
+		o = msgp.AppendBytes(o, z.Rows)
+		// string "IsPartial"
+		o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
+		o = msgp.AppendBool(o, z.IsPartial)
+		// string "FlatteningError"
+		o = append(o, 0xaf, 0x46, 0x6c, 0x61, 0x74, 0x74, 0x65, 0x6e, 0x69, 0x6e, 0x67, 0x45, 0x72, 0x72, 0x6f, 0x72)
+		o = msgp.AppendString(o, z.FlatteningError)
+		// string "RemovedObjectCount"
+		o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt64(o, z.RemovedObjectCount)
+		// string "RemovedBytes"
+		o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.RemovedBytes)
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "IncludedPushes"
+			o = append(o, 0xae, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x64, 0x50, 0x75, 0x73, 0x68, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedPushes)))
+			for za0002 := range z.IncludedPushes {
+				o = msgp.AppendInt(o, z.IncludedPushes[za0002])
+			}
+		}
+		// string "UnpackError"
+		o = append(o, 0xab, 0x55, 0x6e, 0x70, 0x61, 0x63, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
+		o = msgp.AppendString(o, z.UnpackError)
+	}
 	return
 }
 
@@ -3744,6 +3843,25 @@ func (z *StageResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RemovedBytes")
 				return
 			}
+		case "IncludedPushes":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncludedPushes")
+				return
+			}
+			if cap(z.IncludedPushes) >= int(zb0003) {
+				z.IncludedPushes = (z.IncludedPushes)[:zb0003]
+			} else {
+				z.IncludedPushes = make([]int, zb0003)
+			}
+			for za0002 := range z.IncludedPushes {
+				z.IncludedPushes[za0002], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IncludedPushes", za0002)
+					return
+				}
+			}
 		case "UnpackError":
 			z.UnpackError, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -3768,6 +3886,6 @@ func (z *StageResponse) Msgsize() (s int) {
 	for za0001 := range z.Extents {
 		s += z.Extents[za0001].Msgsize()
 	}
-	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 10 + msgp.BoolSize + 16 + msgp.StringPrefixSize + len(z.FlatteningError) + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 12 + msgp.StringPrefixSize + len(z.UnpackError)
+	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 10 + msgp.BoolSize + 16 + msgp.StringPrefixSize + len(z.FlatteningError) + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 15 + msgp.ArrayHeaderSize + (len(z.IncludedPushes) * (msgp.IntSize)) + 12 + msgp.StringPrefixSize + len(z.UnpackError)
 	return
 }
