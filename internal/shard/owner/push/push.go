@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/extents"
 	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/diskspace"
@@ -74,7 +75,7 @@ func (l Leader) submitPush(ctx context.Context, repository *model.Repository, wr
 	}
 	if len(request.Pack) <= model.MaxInlinePackBytes {
 		defer limiter.Get().BeginPush(key).End()
-		return l.State.Writes.Submit(repository.State.ID, write, l.State.RunBatch)
+		return l.State.submitSmallPush(repository.State.ID, write)
 	}
 	permit, err := l.service.rowBytes.Acquire(ctx, scheduler.Request{Key: new(repository.GetActorState()).GetKey(), Size: int64(len(request.Pack))})
 	if err != nil {
@@ -94,12 +95,21 @@ func (w *QueuedWrite) recordStages(ctx context.Context, start time.Time) {
 
 // RunBatch gives every write of batch a response or an error.
 func (s *shardState) RunBatch(id model.RepoID, batch []*QueuedWrite) {
+	if batch[0].included != nil {
+		s.runBatchPack(id, batch[0])
+		return
+	}
+	_ = s.decideWrites(batch, func(l Leader) error { return l.logRejection(batch, l.CommitBatch(id, batch, nil)) })
+}
+
+// decideWrites runs commit, and returns its error after giving that to the writes of batch that have no answer of their own.
+func (s *shardState) decideWrites(batch []*QueuedWrite, commit func(Leader) error) error {
 	leader, err := s.GetLeader()
 	if err == nil {
 		l := Leader{leader, s.service, s}
 		batchTimeline := &timeline.Timeline{Context: l.Context}
 		l.Context = batchTimeline
-		err = l.logRejection(batch, l.CommitBatch(id, batch))
+		err = commit(l)
 		spans := batchTimeline.ListStages()
 		for _, write := range batch {
 			write.spans = spans
@@ -110,11 +120,12 @@ func (s *shardState) RunBatch(id model.RepoID, batch []*QueuedWrite) {
 			write.Response, write.Err = nil, err
 		}
 	}
+	return err
 }
 
 // CommitBatch has the actor decide batch and commits the resulting effect. Any error except
-// OutcomeUnknown means that no write was applied.
-func (l Leader) CommitBatch(id model.RepoID, batch []*QueuedWrite) error {
+// OutcomeUnknown means that no write was applied. batchPack, unless it is nil, replaces the packs of batch.
+func (l Leader) CommitBatch(id model.RepoID, batch []*QueuedWrite, batchPack *extents.Stage) error {
 	repository, err := l.Replica.GetLiveRepository(id)
 	if err != nil {
 		return status.Errorf(status.Unavailable, "%v", err) // A later leader may have restored it, so the push needs a confirmed read.
@@ -124,18 +135,26 @@ func (l Leader) CommitBatch(id model.RepoID, batch []*QueuedWrite) error {
 	}
 	request := &actorapi.PrepareRequest{Repo: l.GetCurrentState(repository), SizeBytes: repository.SizeBytes, ClusterVersion: l.Config.Directory.GetClusterVersion()}
 	request.KeepsLineage, request.Time = l.service.gc.Bind(l.Leader).IsFlatteningRefused(repository), l.GetEarliestTime()
-	return l.decideBatch(repository, request, l.DropCopies(repository, batch))
+	return l.decideBatch(repository, request, l.DropCopies(repository, batch), batchPack)
 }
 
 // decideBatch is CommitBatch for writes that are no copies. request lacks their mutations.
-func (l Leader) decideBatch(repository *model.Repository, request *actorapi.PrepareRequest, batch []*QueuedWrite) error {
+func (l Leader) decideBatch(repository *model.Repository, request *actorapi.PrepareRequest, batch []*QueuedWrite, batchPack *extents.Stage) error {
 	id := repository.State.ID
 	if len(batch) == 0 {
 		return nil
 	}
 	request.Mutations = make([]actorapi.Mutation, len(batch))
+	var stages []*extents.Stage
+	if batchPack != nil {
+		request.BatchPack, stages = batchPack.PendingPack, append(stages, batchPack)
+	}
 	for i, write := range batch {
-		request.Mutations[i] = write.Mutation
+		if request.Mutations[i] = write.Mutation; batchPack != nil {
+			request.Mutations[i].Pack = nil
+		} else if write.stage != nil {
+			stages = append(stages, write.stage)
+		}
 	}
 	prepared, err := kernel.CallActor(l.Context, l.Leader, id, actorapi.Prepare, request)
 	if err != nil {
@@ -145,15 +164,21 @@ func (l Leader) decideBatch(repository *model.Repository, request *actorapi.Prep
 		l.service.gc.Bind(l.Leader).StartDueCompactions(id, prepared)
 		return &status.Error{Code: status.Unavailable, Message: "the repository's compaction is behind its pushes", Leader: uint64(l.Config.Network.Self())}
 	}
+	if prepared.RefusesBatchPack {
+		return errBatchPackRefused
+	}
 	if err := l.checkQuota(repository, batch, prepared); err != nil {
 		return err // The write queue then decides the writes of a larger batch one by one.
 	}
 	if remaining := dropAcceptedCopies(batch, prepared); len(remaining) < len(batch) {
-		return l.decideBatch(repository, request, remaining)
+		return l.decideBatch(repository, request, remaining, batchPack)
 	}
 	command, err := l.newCommitCommand(&request.Repo, batch, prepared)
 	if err != nil {
 		return err
+	}
+	for _, staged := range stages {
+		command.Commit.Stages = append(command.Commit.Stages, staged.ID.Index)
 	}
 	l.addPushConditions(command, repository, batch)
 	failpoint.WaitIfHeld(failpoint.Prepared)
@@ -162,7 +187,7 @@ func (l Leader) decideBatch(repository *model.Repository, request *actorapi.Prep
 		if index, err = l.confirmRejections(command.Commit); err == nil {
 			err = l.logPushSteps(command)
 		}
-	} else if index, err = l.commitEffect(command, batch, prepared); err == nil {
+	} else if index, err = l.commitEffect(command, stages, prepared); err == nil {
 		l.service.read.RecentPushes.AddBatch(request, prepared)
 		l.updateHistory(id, prepared.Event)
 	}
@@ -206,9 +231,6 @@ func (l Leader) newCommitCommand(state *model.RepoState, batch []*QueuedWrite, p
 			}
 			isApplied = isApplied || slices.Contains(result.Rejections, "")
 		}
-		if write.stage != nil {
-			commit.Stages = append(commit.Stages, write.stage.ID.Index)
-		}
 		if write.requester != nil && write.requester.Nonce != 0 && prepared.Change.Collection != nil {
 			commit.CollectionResult = &catalog.CollectionResult{Nonce: write.requester.Nonce, ObjectCount: write.removed.RemovedObjectCount, Bytes: write.removed.RemovedBytes}
 			command.Audit = write.requester.Target.Audit
@@ -236,14 +258,14 @@ func (l Leader) confirmRejections(commit *catalog.Commit) (index uint64, err err
 	return index, err
 }
 
-func (l Leader) commitEffect(command *catalog.Command, batch []*QueuedWrite, prepared *actorapi.PrepareResponse) (uint64, error) {
+func (l Leader) commitEffect(command *catalog.Command, stages []*extents.Stage, prepared *actorapi.PrepareResponse) (uint64, error) {
 	commit := command.Commit
 	if len(commit.Stages) > 0 {
 		l.service.extents.Bind(l.Leader).State.MembershipMutex.RLock()
 		defer l.service.extents.Bind(l.Leader).State.MembershipMutex.RUnlock()
 		membership := l.Group.GetStatus()
-		for _, write := range batch {
-			if write.stage != nil && !write.stage.HasQuorum(membership) {
+		for _, staged := range stages {
+			if !staged.HasQuorum(membership) {
 				return 0, status.Errorf(status.Unavailable, "the replicas of shard %d changed while a pack was copied to them", l.ShardID)
 			}
 		}

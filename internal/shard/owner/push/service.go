@@ -52,8 +52,9 @@ type Leader struct {
 
 type shardState struct {
 	*kernel.Shard
-	service *Service
-	Writes  writeQueues
+	service     *Service
+	Writes      writeQueues
+	validations validationQueues
 }
 
 // NewService adds the feature to node.

@@ -34,6 +34,11 @@ type QueuedWrite struct {
 	// isAnswered is set if response and err do not depend on the other writes of the batch.
 	isAnswered bool
 
+	// included is set if the write only stands for these pushes, whose batch pack stage has.
+	included []*QueuedWrite
+	// isDecided is set if the batch pack of the push has given it its response or error.
+	isDecided bool
+
 	// mergedRows is the result of a compaction that becomes a row extent.
 	mergedRows []byte
 	// finished is closed once response or err is final. It is nil if the write did not wait.
@@ -53,7 +58,7 @@ func (w *QueuedWrite) getPack() []byte {
 }
 
 func (w *QueuedWrite) needsOwnBatch() bool {
-	return len(w.mergedRows) > 0 || w.Mutation.Landing.SharesParent()
+	return len(w.mergedRows) > 0 || w.included != nil || w.Mutation.Landing.SharesParent()
 }
 
 // writeQueues runs one batch at a time for each repository.
