@@ -11,7 +11,7 @@ import (
 const (
 	blockBytes            = 4 << 10
 	maxBlockEntryBytes    = 1 << 10
-	minBlockCachedObjects = 4096
+	minBlockCachedObjects = 512
 )
 
 // loadEntry is pack.LoadEntry for the entry at location.
@@ -20,7 +20,8 @@ func (s *Store) loadEntry(space *spill.Space, location Location, base []byte) ([
 	entry := source.Index.GetEntry(location.Position)
 	start := entry.Offset / blockBytes * blockBytes
 	isInOneBlock := entry.Offset+entry.Length <= start+blockBytes && start+blockBytes < source.Index.GetPackSize()
-	if !isInOneBlock || !entry.Kind.IsDelta() && entry.Type != object.TypeTree || entry.Length > maxBlockEntryBytes || source.Index.Len() < minBlockCachedObjects {
+	_, isInMemory := source.Data.(pack.Bytes)
+	if isInMemory || !isInOneBlock || !entry.Kind.IsDelta() && entry.Type != object.TypeTree || entry.Length > maxBlockEntryBytes || source.Index.Len() < minBlockCachedObjects {
 		return pack.LoadEntry(space, source.Data, entry, base)
 	}
 	key, blockIndex := source.Index.GetKey(), uint32(start/blockBytes)

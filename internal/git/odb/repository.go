@@ -87,8 +87,9 @@ func (s *Store) GetNewestIndex() *pack.Index { return s.packs[len(s.packs)-1].In
 
 // EvictNewestPack removes from the cache the objects of a last pack that will not be stored.
 func (s *Store) EvictNewestPack() {
+	const maxEvictedObjects = 256
 	index := s.GetNewestIndex()
-	for position := range min(index.Len(), maxFilteredObjects) {
+	for position := range min(index.Len(), maxEvictedObjects) {
 		s.cache.removeObject(index.GetKey(), position)
 	}
 }

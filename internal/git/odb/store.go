@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"gitfleet/internal/git/object"
@@ -27,33 +26,17 @@ type Pack struct {
 	// Data is the complete pack. It is a pack.Bytes if the pack is in memory.
 	Data io.ReaderAt
 
-	filter filter
+	// filter is smallFilter in the pack of a usual push.
+	filter      filter
+	smallFilter [4]uint64
 	// pushedBytes is Cache.pushedBytes just after the push of the pack, or 0 if this process did not receive that.
 	pushedBytes int64
-}
-
-// filter is a blocked Bloom filter over the ids of a pack. Most packs hold one small
-// push, and a lookup skips them without touching their index.
-type filter [4]uint64
-
-// maxFilteredObjects is the object count at which a filter is nearly saturated.
-const maxFilteredObjects = 256
-
-func getFilterBits(hash []byte) (word int, mask uint64) {
-	return int(hash[4] & 3), 1<<(hash[5]&63) | 1<<(hash[6]&63) | 1<<(hash[7]&63)
 }
 
 // NewPack combines an index with its pack.
 func NewPack(index *pack.Index, data io.ReaderAt) *Pack {
 	p := &Pack{Index: index, Data: data}
-	if index.Len() > maxFilteredObjects {
-		p.filter = filter{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
-		return p
-	}
-	for position := range index.Len() {
-		word, mask := getFilterBits(index.GetHash(position))
-		p.filter[word] |= mask
-	}
+	p.filter = newFilter(index, p.smallFilter[:])
 	return p
 }
 
@@ -153,9 +136,9 @@ func (s *Store) Locate(id object.ID) (Location, error) {
 }
 
 func (s *Store) findOldestFrom(firstPack int, hash []byte, isVisible func(Location) bool) (Location, bool) {
-	word, mask := getFilterBits(hash)
+	probe := newFilterProbe(hash)
 	for index := firstPack; index < len(s.packs); index++ {
-		if s.packs[index].filter[word]&mask != mask {
+		if !s.packs[index].filter.mayContain(probe) {
 			continue
 		}
 		position, found := s.packs[index].Index.FindHash(hash)

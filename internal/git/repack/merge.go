@@ -2,6 +2,7 @@
 package repack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,8 @@ const (
 	MaxDepth = 50
 	// MaxDepthNearQuota replaces MaxDepth if only the compressed object fits Limits.MaxCutBytes. Each cut
 	// uses quota, and go-git accepts a depth of 4,095.
-	MaxDepthNearQuota = 40 * MaxDepth
+	MaxDepthNearQuota   = 40 * MaxDepth
+	maxSmallObjectBytes = 32 << 10
 	// After maxCutBytes, a merge cuts no further chain.
 	maxCutBytes = 64 << 20
 	depthBits   = 16
@@ -46,6 +48,8 @@ type Limits struct {
 	MaxGrowthBytes int64
 	// MaxInheritedGrowthBytes of what inherited entries add does not count against MaxGrowthBytes. In a Merge, that is all entries.
 	MaxInheritedGrowthBytes int64
+	// MaxSmallObjectDepth, unless it is 0, replaces MaxDepth for objects of up to maxSmallObjectBytes.
+	MaxSmallObjectDepth int
 }
 
 // Unlimited are the Limits of a repository without a quota.
@@ -350,12 +354,15 @@ func (m *merger) addGrowth(location odb.Location, addedBytes int64) {
 // chooseCut reports whether an object of size bytes is to be stored whole although its delta has base.
 // Of the deltas on one base, only the first is. A chain through one of the others is cut at its next delta.
 func (m *merger) chooseCut(location, base odb.Location, size int64) bool {
-	depth := m.getDepth(base)
+	depth, maxDepth := m.getDepth(base), MaxDepth
+	if size <= maxSmallObjectBytes {
+		maxDepth = cmp.Or(m.limits.MaxSmallObjectDepth, MaxDepth)
+	}
 	isAffordable := m.cutBytes < maxCutBytes && size <= m.limits.MaxCutBytes-m.cutBytes
 	if !isAffordable && depth >= MaxDepthNearQuota && depth%MaxDepth == 0 && m.cutBytes < maxCutBytes && !m.cutBases.Contains(base) {
 		isAffordable = m.fitsCompressed(location, size)
 	}
-	return depth >= MaxDepth && isAffordable && m.cutBases.Add(base) || depth >= pack.MaxDeltaDepth
+	return depth >= maxDepth && isAffordable && m.cutBases.Add(base) || depth >= pack.MaxDeltaDepth
 }
 
 // fitsCompressed reports whether the whole object at location, of size bytes, is known to fit the rest of Limits.MaxCutBytes.

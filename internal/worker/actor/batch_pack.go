@@ -24,6 +24,9 @@ import (
 // no push depends on another, and merges the packs of those that this version would accept. Prepare stores the result
 // only if it accepts all of these pushes. See journal/design/batch-packs.md.
 
+// maxBatchDepth bounds the work of loading the bases of the next push. No cache holds the objects of thousands of writers.
+const maxBatchDepth = 8
+
 // ingestBatch writes the batch pack of request.Batch.
 func (h *Host) ingestBatch(ctx context.Context, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {
 	d, committed, err := h.beginBatch(ctx, &request.Repo, request.ClusterVersion)
@@ -100,8 +103,10 @@ func (h *Host) mergePushedPacks(ctx context.Context, request *actorapi.StageRequ
 	if err != nil {
 		return nil, err
 	}
+	limits := computeMergeLimits(request, 0)
+	limits.MaxSmallObjectDepth = maxBatchDepth
 	merged, err := h.writeMergedPack(ctx, request, model.MaxInlinePackBytes, func(data, index io.Writer) error {
-		return repack.Merge(ctx, source, first, end, computeMergeLimits(request, 0), data, index)
+		return repack.Merge(ctx, source, first, end, limits, data, index)
 	})
 	if err != nil {
 		return nil, err
