@@ -19,6 +19,6 @@ func TestOwner_neverAdvertisesTheRefsOfAFailedProposal(t *testing.T) {
 	call := newPushCall(target, tip, 0)
 	requireCommand(t, l, catalog.Command{Resolve: &call.Attempt}) // This aborts the attempt.
 	write := &push.QueuedWrite{Call: call, Mutation: actorapi.Mutation{Updates: call.Request.Updates, Pack: call.Request.Pack}}
-	require.Error(t, l.asPush().CommitBatch(target.ID, []*push.QueuedWrite{write}))
+	require.Error(t, l.asPush().CommitBatch(target.ID, []*push.QueuedWrite{write}, nil))
 	require.Equal(t, tip, n.readTip(target))
 }

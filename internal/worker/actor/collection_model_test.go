@@ -145,8 +145,14 @@ func (r *collectedRepository) listReachable() idSet {
 	return convertToSet(r.graph.listReachable(nil, slices.Collect(maps.Values(r.refs))...))
 }
 
-// preparePush returns a function that commits a random update, whose pack omits whatever is visible now, garbage included.
-func (r *collectedRepository) preparePush(isLarge bool) (commit func() (rejection string)) {
+// generatedPush is a random update, whose pack has the objects sent.
+type generatedPush struct {
+	mutation actorapi.Mutation
+	sent     []object.ID
+}
+
+// generatePush omits from the pack whatever is visible now, garbage included.
+func (r *collectedRepository) generatePush() generatedPush {
 	g := r.graph
 	isTag := g.random.IntN(4) == 0
 	update := model.RefUpdate{Name: fmt.Sprint(map[bool]string{false: "refs/heads/", true: "refs/tags/"}[isTag], g.random.IntN(3))}
@@ -168,21 +174,54 @@ func (r *collectedRepository) preparePush(isLarge bool) (commit func() (rejectio
 			builder.AddObject(sentObject.objectType, sentObject.content)
 		}
 	}
-	mutation := newMutation(builder.Encode(), update)
-	if isLarge && len(sent) > 0 {
+	return generatedPush{newMutation(builder.Encode(), update), sent}
+}
+
+func (r *collectedRepository) recordAcceptedPush(push generatedPush) {
+	update := push.mutation.Updates[0]
+	r.refs[update.Name] = update.New
+	if update.New.IsZero() {
+		delete(r.refs, update.Name)
+	}
+	maps.Copy(r.visible, convertToSet(push.sent))
+	maps.Copy(r.retained, convertToSet(r.graph.listReachable(nil, update.New)))
+}
+
+// preparePush returns a function that commits a random push.
+func (r *collectedRepository) preparePush(isLarge bool) (commit func() (rejection string)) {
+	push := r.generatePush()
+	mutation := push.mutation
+	if isLarge && len(push.sent) > 0 {
 		mutation = actorapi.Mutation{PendingPack: r.ingest(mutation.Pack).PendingPack, Updates: mutation.Updates}
 	}
 	return func() string {
-		if result := r.push(mutation).Results[0]; result.UnpackError != "" || result.Rejections != nil {
+		if result := r.push(mutation).Results[0]; !isFullyAccepted(result) {
 			return fmt.Sprint(result)
 		}
-		r.refs[update.Name] = update.New
-		if update.New.IsZero() {
-			delete(r.refs, update.Name)
-		}
-		maps.Copy(r.visible, convertToSet(sent))
-		maps.Copy(r.retained, convertToSet(g.listReachable(nil, update.New)))
+		r.recordAcceptedPush(push)
 		return ""
+	}
+}
+
+// prepareBatchPack validates random pushes, which may race, and returns a function that tries to commit their batch pack.
+func (r *collectedRepository) prepareBatchPack(counts map[string]int) (commit func()) {
+	var pushes []generatedPush
+	var mutations []actorapi.Mutation
+	for range 3 {
+		pushes = append(pushes, r.generatePush())
+		mutations = append(mutations, pushes[len(pushes)-1].mutation)
+	}
+	staged := r.ingestBatch(mutations...)
+	return func() {
+		if staged.PendingPack == nil {
+			return
+		}
+		isRefused := r.commitBatchPack(staged, mutations...).RefusesBatchPack
+		if counts[fmt.Sprint("batch pack refused ", isRefused)]++; !isRefused {
+			for _, index := range staged.IncludedPushes {
+				r.recordAcceptedPush(pushes[index])
+			}
+		}
 	}
 }
 
@@ -248,10 +287,14 @@ func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[strin
 		IsImmediate: random.IntN(2) == 0, MarkSeq: r.markSeq, PinnedSeqs: r.pinnedSeqs,
 		DependentCounts: []int{1, 2}[:min(len(r.state.Lineage.Ancestors), random.IntN(3))],
 	}
-	commitLatePush := r.preparePush(true)
+	commitLatePush, commitLateBatchPack := r.preparePush(true), r.prepareBatchPack(counts)
 	collection, pushCount := r.stageCollection(request), random.IntN(5)/2
 	for range pushCount {
-		require.Empty(t, r.preparePush(random.IntN(4) == 0)())
+		if random.IntN(3) == 0 {
+			r.prepareBatchPack(counts)()
+		} else {
+			require.Empty(t, r.preparePush(random.IntN(4) == 0)())
+		}
 	}
 	isApplied := r.push(collection).Effect != nil
 	require.True(t, isApplied || pushCount > 0 || collection.PendingPack == nil)
@@ -272,6 +315,7 @@ func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[strin
 		require.True(t, isApplied || pushCount > 0)
 		counts["late push rejected"]++
 	}
+	commitLateBatchPack()
 	r.check(t)
 }
 
@@ -338,6 +382,12 @@ func runCollectionModel(t *testing.T, seed uint64, counts map[string]int) {
 			r.updateFromParent(t, counts)
 		case choice > 32:
 			chain = append(chain, r.forkRandomly(t, counts))
+		case choice > 24 && choice <= 28:
+			commit := r.prepareBatchPack(counts)
+			if random.IntN(2) == 0 {
+				require.Empty(t, r.preparePush(false)())
+			}
+			commit()
 		default:
 			require.Empty(t, r.preparePush(false)())
 		}
@@ -358,6 +408,6 @@ func TestHost_collectionsMatchModel(t *testing.T) {
 	for seed := range *collectionSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runCollectionModel(t, seed, counts) })
 	}
-	require.Len(t, counts, 7, "the cases that occurred")
+	require.Len(t, counts, 9, "the cases that occurred")
 	t.Log(counts)
 }
