@@ -57,7 +57,7 @@ var Get = sync.OnceValue(func() *Limiter { return New(threads.GetLimit(), new(sc
 func New(cpuCount int, readSchedulingDelay func() time.Duration) *Limiter {
 	// An epoch in the past makes the zero value of a time mean "long ago".
 	l := &Limiter{cpuCount: int64(cpuCount), readSchedulingDelay: readSchedulingDelay, epoch: time.Now().Add(-maxWait)}
-	l.Slots = NewSlotQueue(scheduler.Config{Name: "initial", Capacity: l.GetMaxSlots(), Share: 128, MaxWaiting: 4 * maxBacklog, Timeout: 10 * time.Second})
+	l.Slots = NewSlotQueue(scheduler.Config{Name: "initial", Capacity: l.GetMaxSlots(), Share: l.GetMaxSlots() / 2, MaxWaiting: 4 * maxBacklog, Timeout: 10 * time.Second})
 	streamCount := l.countStreamSlots()
 	l.streamSlots = scheduler.NewQueue(scheduler.Config{Name: "bulk", Capacity: streamCount, LongCapacity: streamCount, MaxWaiting: scheduler.Unlimited})
 	l.cpu, l.disk = newBucket(l, "cpu"), newBucket(l, "disk")
