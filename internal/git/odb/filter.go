@@ -13,8 +13,6 @@ const (
 	maxFilteredObjects = 8192
 	// objectsPerWord keeps the false positives of a filter below 5%.
 	objectsPerWord = 8
-	// MaxFilterBytes is the most memory that NewPack allocates besides the Pack.
-	MaxFilterBytes = maxFilteredObjects / objectsPerWord * 8
 )
 
 // filter is a blocked Bloom filter over the ids of a pack, with which a lookup skips most packs
@@ -47,6 +45,15 @@ func newFilter(index *pack.Index, storage filter) filter {
 		f[probe.wordIndex&(len(f)-1)] |= probe.mask
 	}
 	return f
+}
+
+// EstimateFilterBytes returns the memory of the filter of a pack whose index has indexBytes.
+func EstimateFilterBytes(indexBytes int64) int64 {
+	const minIndexBytesPerObject, maxFilterBytesPerObject = 53, 2
+	if objectCount := indexBytes / minIndexBytesPerObject; objectCount <= 2*maxFilteredObjects { // External ids can double an index.
+		return min(objectCount, maxFilteredObjects) * maxFilterBytesPerObject
+	}
+	return 0
 }
 
 func (f filter) mayContain(probe filterProbe) bool {

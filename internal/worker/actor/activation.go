@@ -50,7 +50,13 @@ func (v *version) estimateSize() int64 {
 }
 
 func estimateLayerSize(own *layer.Layer) int64 {
-	return own.InlineBytes + own.GetRefBytes() + int64(len(own.Packs))*packOverheadBytes
+	size := own.InlineBytes + own.GetRefBytes() + int64(len(own.Packs))*packOverheadBytes
+	for _, stored := range own.Packs {
+		if stored.IndexExtent != nil {
+			size += odb.EstimateFilterBytes(stored.IndexExtent.Size)
+		}
+	}
+	return size
 }
 
 // actor caches the versions of one repository.
