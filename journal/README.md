@@ -15,6 +15,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Leaders seal the audit log in memory, within a reservation](design/audit-seal-reservation.md)
 - [Backup](design/backup.md)
 - [A forced recovery names the lost nodes and bans their disks](design/banned-disks.md)
+- [Batch packs](design/batch-packs.md)
 - [Disk writes of an evaluation batch](design/batch-writes.md)
 - [The benchmark](design/benchmark.md)
 - [No reachability bitmaps](design/bitmaps.md)
