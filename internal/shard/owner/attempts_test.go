@@ -91,7 +91,7 @@ func TestPush_batchHasOneWinnerAndRecordsOnlyWhatItApplied(t *testing.T) {
 func TestWrite_hasAnUnknownOutcomeIfItsEntryMayCommit(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	n, follower := startTwoReplicas(t)
+	n, follower := startTwoResigningReplicas(t)
 	target := n.createTarget("a/b")
 	tip := n.pushCommit(target, object.ID{})
 	follower.network.Close()

@@ -52,10 +52,12 @@ type testCluster struct {
 	shardEpoch atomic.Uint64
 	// isAtMinVersion is set while nodes of the previous release may be running.
 	isAtMinVersion atomic.Bool
+	// minResignationTimeout is that of every node's multiraft.Config.
+	minResignationTimeout time.Duration
 }
 
 func newTestCluster(t *testing.T, voters ...[]model.NodeID) *testCluster {
-	return &testCluster{t: t, voters: voters}
+	return &testCluster{t: t, voters: voters, minResignationTimeout: transporttest.MinTimeout}
 }
 
 func (c *testCluster) GetClusterVersion() model.ClusterVersion {
@@ -94,7 +96,17 @@ func startSingleOwner(t *testing.T) *testNode {
 
 // startTwoReplicas returns the voters of the only shard.
 func startTwoReplicas(t *testing.T) (owner, follower *testNode) {
+	return newTestCluster(t, []model.NodeID{1, 2}).startOwnerAndFollower()
+}
+
+// startTwoResigningReplicas is startTwoReplicas for a test that waits until the owner has lost its quorum.
+func startTwoResigningReplicas(t *testing.T) (owner, follower *testNode) {
 	c := newTestCluster(t, []model.NodeID{1, 2})
+	c.minResignationTimeout = 10 * time.Second
+	return c.startOwnerAndFollower()
+}
+
+func (c *testCluster) startOwnerAndFollower() (owner, follower *testNode) {
 	owner, follower = c.startNode(1), c.startNode(2)
 	owner.takeLeadership(follower)
 	return owner, follower
@@ -138,10 +150,13 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 		GetShardEpoch:     func(model.ShardID) uint64 { return c.shardEpoch.Load() },
 		GetCommittedEpoch: func(model.ShardID) model.RecoveryEpoch { return 0 },
 	})
-	// The log is in memory, because a stalled disk would move the leadership.
+	// The log is in memory, which saves a disk sync for each entry.
 	logDirectory, err := os.MkdirTemp("/dev/shm", "owner-test-")
 	require.NoError(t, err)
-	n.host, err = multiraft.Open(multiraft.Config{Directory: logDirectory, Network: n.network, OpenStateMachine: n.OpenShard, GetReplicas: c.GetReplicas})
+	n.host, err = multiraft.Open(multiraft.Config{
+		Directory: logDirectory, Network: n.network, OpenStateMachine: n.OpenShard, GetReplicas: c.GetReplicas,
+		MinResignationTimeout: c.minResignationTimeout,
+	})
 	require.NoError(t, err)
 	n.stop = sync.OnceFunc(func() {
 		n.network.Close()

@@ -269,9 +269,7 @@ func TestFetchSnapshot_installsTheVersionsOfItsCatalog(t *testing.T) {
 			var fetch errgroup.Group
 			var install func() error
 			fetch.Go(func() (err error) {
-				for !isRequested.Load() && t.Context().Err() == nil { // A dial can time out on a busy machine.
-					_, install, err = follower.getReplica().FetchSnapshot(t.Context(), proxy)
-				}
+				_, install, err = follower.getReplica().FetchSnapshot(t.Context(), proxy)
 				return err
 			})
 			waitUntil(t, isRequested.Load)
@@ -324,12 +322,8 @@ func TestFetchSnapshot_installsTheVersionsOfItsCatalogIfTheSourceIsAheadOfItsLog
 	version := owner.getState(target).GetLayerID()
 	owner.appendDroppedEffects(version) // A repair can give the source such a file.
 	require.NoError(t, repodb.Remove(follower.directory, target.ID))
-	var install func() error
-	waitUntil(t, func() bool { // A dial can time out on a busy machine.
-		var err error
-		_, install, err = follower.getReplica().FetchSnapshot(t.Context(), owner.network.Self())
-		return err == nil
-	})
+	_, install, err := follower.getReplica().FetchSnapshot(t.Context(), owner.network.Self())
+	require.NoError(t, err)
 	require.NoError(t, install())
 	knownbug.ExpectFailure(t, "a copied database has pruned the version of its replica's log", func(t require.TestingT) {
 		require.NoError(t, repodb.Verify(follower.directory, version))
@@ -343,7 +337,7 @@ func TestFetchSnapshot_failsIfAFormerLeaderIsAheadOfItsLog(t *testing.T) {
 	source.appendDroppedEffects(receiver.getState(target).GetLayerID())
 	require.NoError(t, repodb.Remove(receiver.directory, target.ID))
 	var err error
-	waitUntil(t, func() bool { // A dial can time out on a busy machine.
+	waitUntil(t, func() bool {
 		_, _, err = receiver.getReplica().FetchSnapshot(t.Context(), source.network.Self())
 		return err == nil || strings.Contains(err.Error(), "does not lead")
 	})

@@ -24,7 +24,7 @@ import (
 func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	n, follower := startTwoReplicas(t)
+	n, follower := startTwoResigningReplicas(t)
 	target, absent := n.createTarget("a/present"), shardapi.Target{Name: "a/absent"}
 	parent := n.pushCommit(target, object.ID{})
 	tip := n.pushCommit(target, parent)

@@ -59,6 +59,7 @@ func startLeaderInDirectory(t *testing.T, directory string, handleUnpin func(con
 	s := NewService(Config{Network: network, Directory: cluster, Replicas: replicas, Workers: workers, Disk: disk})
 	host, err := multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(directory, "log"), Network: network, OpenStateMachine: s.OpenShard, GetReplicas: cluster.GetReplicas,
+		MinResignationTimeout: transporttest.MinTimeout,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
