@@ -1,20 +1,11 @@
-# A client that read 4 kB/s was disconnected
+# The kernel closed the connection of a slow reader
 
-- **Cause:** the write timeout of 60 s restarted only when the socket became writable. Linux reports that once half of
-  `TCP_NOTSENT_LOWAT`, 256 KiB, is free, and a receiver reopens its window in steps. A slow client needed longer for that.
-- **Fix:** a blocked write wakes eight times within the timeout, and compares `tcpi_bytes_acked`. Any acknowledged byte restarts the timeout.
-  The first check of a connection only records the count, so a silent client is closed after 60 to 67.5 s. A write that does not block makes no further system call.
-- **Rejected:** a lower `TCP_NOTSENT_LOWAT` only moves the threshold, and costs fast clients more wake-ups. One check at the end of the
-  timeout would keep a silent client for 120 s.
-- **Limit:** the server cannot see reads that do not reopen the client's receive window. Such a client looks exactly like one that has stopped.
-
-One run on loopback, reading a 20 MB response slowly for 135 s:
-
-| Response, rate | 06eae7c | Now |
-|---|---|---|
-| Pack, 4 kB/s | Disconnected | Complete |
-| Pack, 4 kB/s after 5 MB at full speed | Disconnected | Complete |
-| `raw`, 4 kB/s | Complete | Complete |
-| `raw`, 4 kB/s after 5 MB at full speed | Disconnected | Disconnected |
-| `raw`, 2 kB/s | Disconnected | Complete |
-| Pack, 2 kB/s; either, 1 kB/s | Disconnected | Disconnected |
+- **Found by** CI: `TestCall_concurrentCallsInBothDirectionsGetTheirOwnResponses` failed with `write: connection reset by peer`.
+- **Wrong guess:** that the watchdog had fired while large frames were encoded under the connection's mutex. No run logged that cause.
+- **Cause:** `TCP_USER_TIMEOUT` was 3 s, and Linux also applies it while the receiver's window is closed. A node that read nothing for 3 s during
+  a large response lost the connection, and every call on it had an unknown outcome. Stopping the test for 4 s gave the same message in 2 of 3 runs, and the other end's
+  `connection timed out` in the third. Stops of 2 s did no harm. The watchdog tolerates both a pause of its process and its own slow reader, and the option defeated that.
+- **Fix:** The option dates from when the watchdog ignored one-way messages. It is now 30 s, and only frees the responses of a caller that is gone.
+  It had also limited how late the output of a closed connection could arrive, so the watchdog now resets the connection, which discards that output.
+- **Rejected:** `CloseWhenUnacknowledged`, which streams use. It costs each connection a timer and a system call every second.
+- **Test:** `TestCall_slowReaderKeepsItsConnection`.

@@ -56,3 +56,27 @@ Two copies of the tests of `bench` then shared two cores, with 16 parallel tests
 | --- | --- | --- |
 | `TestLanding_landsEveryCommitAtItsFirstAttempt` and `TestFleet_reportsThreeWindows` each reported a window of 0.0 s once. | The duration started before the first reading of the CPU meter, which scans `/proc`. The load had ended when the window opened. | The benchmark: without a warm-up, the clients start after that reading. |
 | The open loop of `TestScenarios_runOnGitfleetAndThePeer` reported unsent requests once. | The peer did not serve 50 requests a second, so arrivals waited more than 10 s. | None. The report was right. |
+
+## Stalled threads
+
+CI failed three tests with the race detector: one of the transport, `TestFetchSnapshot_installsTheVersionsOfItsCatalog` and
+`TestPush_copyIsRecognizedBeyondTheCachedHistory`. The messages of the last two were lost, so their cause in that run is inferred.
+
+An even lack of CPU time reproduced nothing: 18 runs of the first and 10 of each other one passed with about nine copies on three cores. The failure detectors count ticks,
+and starve with the rest. A stall of one thread does reproduce it, because the other threads go on ticking:
+
+    strace -f -qq --seccomp-bpf -o /dev/null -e trace=futex -e inject=futex:delay_enter=3500ms:when=200+900 ./owner.test
+
+| Fault | Symptom | Fix |
+| --- | --- | --- |
+| The process stops for 4 s | `write: connection reset by peer` in 3 of 3 runs | [The product](../bugs/slow-reader-disconnected.md) |
+| One thread stalls, or a sync takes 2 s | `leadership of shard 1 in term 2 ended`, in both tests of the owner | `multiraft.Config.MinResignationTimeout` |
+| One thread stalls | `TLS handshake: context deadline exceeded` | `transport.Config.MinTimeout` |
+| The threads of a starting worker stall for 2 s | `killed a worker that made no progress` | None. It was seen only under `strace` |
+
+The nodes were right to give up in the last three cases, but those tests are not about failure detection. The options were:
+
+- A retry in each test. Several tests had one for their first dial. It covers only the call that has failed before, and hides real errors.
+- Slower ticks. They also delay elections and retries, and so every test.
+- **A lower bound of the timeouts, which fixtures set to two minutes.** A closed network still fails its calls at once. Tests of silence, of relays around it,
+  and of Raft itself keep the real timeouts, as do all tests with node processes. Four tests that wait for a timeout as a means get 10 s.

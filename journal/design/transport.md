@@ -52,7 +52,8 @@ outstanding. A silent tick sends a ping, and six in a row close the connection.
 - A refused dial is repeated at most every 50 ms. After a timeout, callers wait only for
   the first 100 ms of each dial.
 - `TCP_USER_TIMEOUT` (3 s) replaces a connection that carries only one-way messages into a
-  partition, where retransmission backoff would otherwise outlast the partition.
+  partition, where retransmission backoff would otherwise outlast the partition. The timer has since taken that
+  over, and the option is 30 s, because it [closed the connections of slow readers](../bugs/slow-reader-disconnected.md).
 - Worker connections have no timer, because a worker's exit closes them.
 
 ## Handlers on the reader's goroutine

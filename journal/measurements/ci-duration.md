@@ -23,3 +23,9 @@
 - **Change:** `test/run` gives each package 12 cores, so three run at once on 32 cores and one on 2. The packages with clusters start first.
   The special list of CPU-bound packages is gone. Every test still runs, with the same limits, seeds and `-parallel`.
 - **Result:** A full run on 78223e7 took 18 minutes with a partly warm build cache, while other tests kept the load between 30 and 70.
+
+## Eight packages at a time with the race detector
+
+- **Problem:** The race step ran 32 packages at once with up to 32 parallel tests each, and [three tests failed](../design/flaky-tests.md#stalled-threads). The logs of passing tests displaced two of the three messages.
+- **Change:** A package gets 4 cores and 12 parallel tests. The two longest, which took about 200 s of the 1,000 s of all packages, start early.
+  gotestsum prints only failed tests. A failed step no longer ends the run, which closes with each failed assertion.
