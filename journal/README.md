@@ -421,7 +421,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Silent connections delayed every push](bugs/silent-connections-delay.md)
 - [A slow node declared its connections faulty during a repair](bugs/slow-handshakes-are-no-fault.md)
 - [A drain onto a node with very slow syncs stalls under steady writes](bugs/slow-learner-never-caught-up.md)
-- [A client that read 4 kB/s was disconnected](bugs/slow-reader-disconnected.md)
+- [The kernel closed the connection of a slow reader](bugs/slow-reader-disconnected.md)
 - [A slow reader held a worker once the buffers were full](bugs/slow-reader-holds-worker.md)
 - [Under steady large pushes, a replica with a slow disk never became a voter](bugs/slow-replica-never-votes.md)
 - [`recreate-shard` emptied a shard that a slow node held](bugs/slow-survivor.md)
