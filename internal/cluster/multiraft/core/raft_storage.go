@@ -40,7 +40,12 @@ func newRawNode(r *Replica) *raft.RawNode {
 }
 
 // silentLogger drops the library's messages but still panics on a broken invariant.
-var silentLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+var silentLogger = unformattedLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+// unformattedLogger does not format the dozen messages of each election.
+type unformattedLogger struct{ raft.Logger }
+
+func (unformattedLogger) Infof(string, ...any) {}
 
 // raftStorage implements raft.Storage.
 type raftStorage struct{ *Replica }
