@@ -63,6 +63,8 @@ type mapView struct {
 	*plan.Map
 	liveNodes   []model.NodeID
 	localShards []model.ShardID
+	// peers is the result of ListPeers.
+	peers []model.NodeID
 }
 
 // OpenDirectory loads the map that node self cached in dataDirectory, if any.
@@ -115,16 +117,21 @@ func (d *Directory) ListLiveNodes() []model.NodeID { return d.view.Load().liveNo
 
 // ListPeers returns the live nodes that share a shard with this one. If there are none, it returns
 // the live nodes that follow this one in the map, up to substitutePeerCount.
-func (d *Directory) ListPeers() []model.NodeID {
-	const substitutePeerCount = 3
-	view := d.view.Load()
+func (d *Directory) ListPeers() []model.NodeID { return slices.Clone(d.view.Load().peers) }
+
+const substitutePeerCount = 3
+
+func (d *Directory) findPeers(view *mapView) []model.NodeID {
 	isExcluded := func(node model.NodeID) bool { return node == d.self || view.GetNode(node).Liveness != plan.Live }
 	var peers []model.NodeID
 	for _, shard := range view.localShards {
-		peers = append(peers, view.Shards[shard].ListHolders()...)
+		for _, holder := range view.Shards[shard].ListHolders() {
+			if index, isFound := slices.BinarySearch(peers, holder); !isFound {
+				peers = slices.Insert(peers, index, holder)
+			}
+		}
 	}
-	slices.Sort(peers)
-	peers = slices.DeleteFunc(slices.Compact(peers), isExcluded)
+	peers = slices.DeleteFunc(peers, isExcluded)
 	if len(peers) > 0 {
 		return peers
 	}
@@ -236,6 +243,7 @@ func (d *Directory) setMap(m *plan.Map) {
 			view.localShards = append(view.localShards, m.Shards[i].ID)
 		}
 	}
+	view.peers = d.findPeers(view)
 	d.view.Store(view)
 	recordMapMetrics(m)
 	for id := range d.announced {

@@ -22,9 +22,10 @@ const (
 	// so that its own record is still retained when it needs to be resolved.
 	maxAdmissionAge = 1024
 	// A record is also dropped once it is older than attemptRetention and minAttemptRecords
-	// follow it. A wrong clock therefore cannot expire an attempt that was just admitted.
-	attemptRetention  = time.Minute
-	minAttemptRecords = maxAdmissionAge + maxAdmissionAge/4
+	// follow it. Before cluster version 5, when one wrong clock could age it, that took minVersion4AttemptRecords.
+	attemptRetention          = time.Minute
+	minAttemptRecords         = 32
+	minVersion4AttemptRecords = maxAdmissionAge + maxAdmissionAge/4
 )
 
 // getStoredSize returns the number of bytes that the record has in attemptLog.Results.
@@ -39,8 +40,12 @@ func (l *attemptLog) addRecord(record attemptRecord, result []byte, version mode
 	record.ResultSize = uint32(len(result))
 	l.Records = append(l.Records, record)
 	l.Results = append(l.Results, result...)
+	minCount := minAttemptRecords
+	if version < model.ClusterVersion5 {
+		minCount = minVersion4AttemptRecords
+	}
 	for len(l.Records) > maxAttemptRecords || version < model.ClusterVersion4 && len(l.Results) > maxAttemptResultBytes ||
-		len(l.Records) > minAttemptRecords && l.Records[0].Index < l.RetainedIndex {
+		len(l.Records) > minCount && l.Records[0].Index < l.RetainedIndex {
 		oldest := l.Records[0]
 		l.Floor, l.Records, l.Results = oldest.Index, l.Records[1:], l.Results[oldest.getStoredSize():]
 	}

@@ -123,25 +123,30 @@ func TestResolve_findsResultOrAbortsAttempt(t *testing.T) {
 }
 
 func TestAttempts_areDroppedByAge(t *testing.T) {
+	checkAttemptAging(t, model.ClusterVersion4, minVersion4AttemptRecords)
+	checkAttemptAging(t, model.ClusterVersion5, minAttemptRecords)
+}
+
+func checkAttemptAging(t *testing.T, version model.ClusterVersion, minCount int) {
 	c := New(MemoryStore{}, 0, nullObserver{})
 	recordAttempts := func(count int, now int64) (last model.Attempt) {
 		for range count {
 			last = model.Attempt{Nonce: c.GetAppliedIndex(), BaseIndex: c.GetAppliedIndex()}
-			require.NoError(t, applyNext(t, c, Command{Time: now, Attempts: []model.Attempt{last}, PutIdempotencyRecord: []byte("result")}).Err)
+			require.NoError(t, applyNext(t, c, Command{Version: version, Time: now, Attempts: []model.Attempt{last}, PutIdempotencyRecord: []byte("result")}).Err)
 		}
 		return last
 	}
 	retention := attemptRetention.Milliseconds()
-	old := recordAttempts(2*minAttemptRecords, 0)
-	recent := recordAttempts(minAttemptRecords, retention)
-	require.Len(t, c.attempts.Records, 3*minAttemptRecords)
+	old := recordAttempts(2*minCount, 0)
+	recent := recordAttempts(minCount, retention)
+	require.Len(t, c.attempts.Records, 3*minCount)
 
 	recordAttempts(1, 2*retention)
-	require.Len(t, c.attempts.Records, minAttemptRecords+1)
+	require.Len(t, c.attempts.Records, minCount+1)
 	for _, wrongTime := range []int64{100 * retention, 0, 100 * retention} {
 		recordAttempts(1, wrongTime)
 	}
-	require.Len(t, c.attempts.Records, minAttemptRecords)
+	require.Len(t, c.attempts.Records, minCount)
 	require.True(t, applyNext(t, c, Command{Resolve: &recent}).Repeated)
 	require.Equal(t, status.AttemptExpired, status.GetCode(applyNext(t, c, Command{Resolve: &old}).Err))
 }

@@ -18,13 +18,17 @@ import (
 // minVoterCount keeps every entry on two disks.
 const minVoterCount = 2
 
+// maxDemotionsPerTick leaves most of the CPU to the requests that have waited for the elections.
+const maxDemotionsPerTick = 128
+
 // demoteLostVoter proposes one demotion if the remaining voters can commit it.
 func (r *Replica) demoteLostVoter() {
-	if len(r.dispatched.Voters) <= minVoterCount {
+	if len(r.dispatched.Voters) <= minVoterCount || r.node.tickDemotionCount >= maxDemotionsPerTick {
 		return
 	}
 	for _, f := range r.leadership.followers {
 		if f.isVoter && r.canDemote(f) {
+			r.node.tickDemotionCount++
 			r.proposeMembershipChange(AddLearner, f.peer.id, demotion{r, f.peer.id})
 			return
 		}

@@ -19,7 +19,8 @@ func (n *Node) SkipIdleTicks() int {
 
 // isQuiescent reports whether the node is idle and its groups only exchange heartbeats.
 func (n *Node) isQuiescent() bool {
-	return n.isIdle() && !n.HasUnsyncedRecords() && !slices.ContainsFunc(n.awakeReplicas, (*Replica).needsEveryTick)
+	return n.isIdle() && !n.HasUnsyncedRecords() && !slices.ContainsFunc(n.awakeReplicas, (*Replica).needsEveryTick) &&
+		!slices.ContainsFunc(n.peers, func(p *peer) bool { return p.sleep.condition == peerSteady && n.now-p.lastHeardTick > 2*HeartbeatTicks })
 }
 
 // Heartbeats are most of an idle node's CPU time, so a quiescent node omits every second one. It

@@ -39,6 +39,9 @@ type Node struct {
 	tickEntryCount int
 	isBusy         bool
 
+	// tickDemotionCount demotions have been proposed in the current tick.
+	tickDemotionCount int
+
 	compaction compactionState
 	// lastSyncTick is the last tick at which the log was durable or a sync completed.
 	lastSyncTick      uint64
@@ -122,6 +125,7 @@ func (n *Node) Close() {
 func (n *Node) Tick() {
 	n.advanceReplicas()
 	n.now++
+	n.tickDemotionCount = 0
 	n.creditOmittedHeartbeats()
 	n.tickDeferral()
 	if !n.HasUnsyncedRecords() {

@@ -25,7 +25,7 @@ type peerCondition int
 const (
 	// peerUnsteady lets none sleep.
 	peerUnsteady peerCondition = iota
-	// peerSteady is heard and healthy, and has this node's digest.
+	// peerSteady is live and healthy, and has this node's digest.
 	peerSteady
 	// peerSilent has not been heard for lossTimeoutTicks. It may be a learner of a sleeping leader.
 	peerSilent
@@ -92,7 +92,7 @@ func (n *Node) getCondition(p *peer) peerCondition {
 		return peerUnsteady
 	case silentTicks >= lossTimeoutTicks:
 		return peerSilent
-	case silentTicks <= 2*HeartbeatTicks && !p.isUnhealthy && p.sleep.remoteDigest == p.sleep.digest && p.sleep.digest != 0:
+	case silentTicks < peerTimeoutTicks && !p.isUnhealthy && p.sleep.remoteDigest == p.sleep.digest && p.sleep.digest != 0:
 		return peerSteady
 	default:
 		return peerUnsteady

@@ -52,7 +52,4 @@ func (s *Service) RegisterMethods() {
 	kernel.Handle(s.Feature, listFeedDeliveriesMethod, Leader.listFeedDeliveries)
 }
 
-func (s *shardState) OnNewTerm() {
-	s.outboxSignal.Notify()
-	s.Feeds.endWaits()
-}
+func (s *shardState) OnNewTerm() { s.Feeds.endWaits() }

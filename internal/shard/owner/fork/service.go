@@ -73,5 +73,4 @@ func (s *Service) RegisterMethods() {
 	kernel.Handle(s.Feature, RebuildPinsMethod, Leader.rebuildPins)
 }
 
-func (s *shardState) OnNewTerm()             { s.MaintenanceSignal.Notify() }
 func (s *shardState) OnRelease(model.RepoID) { s.MaintenanceSignal.Notify() }

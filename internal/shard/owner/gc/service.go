@@ -86,5 +86,4 @@ func (s *Service) FlattenParent(ctx context.Context, l kernel.Leader, parent *mo
 	s.Bind(l).flattenBeforeFork(ctx, parent)
 }
 
-func (s *shardState) OnNewTerm()       { s.housekeepingSignal.Notify() }
 func (s *shardState) OnCollectionDue() { s.housekeepingSignal.Notify() }

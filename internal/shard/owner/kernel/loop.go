@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"gitfleet/internal/model"
@@ -16,7 +17,43 @@ const (
 	RetryInterval       = time.Second
 
 	maxOrdinaryShardCount = 256
+	// firstRoundDivisor spreads the first rounds of 2,700 new leaders over 10 s.
+	firstRoundDivisor = 32
 )
+
+// leaderLoops starts the loops of a shard in each term that its replica leads.
+type leaderLoops struct {
+	BaseObserver
+	tasks    []*wait.Task
+	termTask wait.Task
+	// delayedTerm and startedTerm belong to termTask.
+	delayedTerm, startedTerm uint64
+}
+
+func (l *leaderLoops) OnNewTerm() { l.termTask.Notify() }
+
+// wakeLoopsInNewTerm spreads the first rounds of a node with many shards, which would delay the requests that waited for a failover.
+func (s *Shard) wakeLoopsInNewTerm() time.Duration {
+	l, err := s.getLeaderOfAnyEpoch()
+	switch {
+	case s.isFollowerError(err) || err == nil && l.Term == s.loops.startedTerm:
+		return wait.Never
+	case err != nil: // The replica has been elected, and does not serve yet.
+		return 2 * MaintenanceDelay
+	case l.Term != s.loops.delayedTerm && s.GetIdleInterval() > MaintenanceInterval:
+		s.loops.delayedTerm = l.Term
+		return rand.N(s.GetIdleInterval() / firstRoundDivisor)
+	}
+	s.loops.startedTerm = l.Term
+	for _, task := range s.loops.tasks {
+		task.Notify()
+	}
+	return wait.Never
+}
+
+func (s *Shard) isFollowerError(err error) bool {
+	return status.GetCode(err) == status.NotLeader && model.NodeID(status.Convert(err).Leader) != s.Config.Network.Self()
+}
 
 // GetIdleInterval returns the period of a loop that has no work. It grows with the shards that a node
 // leads, so that the node runs no more rounds than one that leads maxOrdinaryShardCount.
@@ -25,16 +62,17 @@ func (s *Shard) GetIdleInterval() time.Duration {
 	return MaintenanceInterval * time.Duration(max(ledCount, maxOrdinaryShardCount)) / maxOrdinaryShardCount
 }
 
-// StartLeaderLoop calls runRound while the replica of s leads: after a notification of task, which each new term
-// must cause, and after the interval that the last round returned. Every step of a round is a log command that is safe to repeat,
+// StartLeaderLoop calls runRound while the replica of s leads: in each new term, after a notification of task, and
+// after the interval that the last round returned. Every step of a round is a log command that is safe to repeat,
 // so a new leader continues where the last one stopped.
 func (f Feature[L]) StartLeaderLoop(s *Shard, name string, task *wait.Task, runRound func(L) (time.Duration, error)) {
 	reporter, backoff := s.Replica.NewTaskReporter(name), replica.TaskBackoff
+	s.loops.tasks = append(s.loops.tasks, task)
 	s.Replica.AddTask(task, MaintenanceDelay, func() time.Duration {
 		l, err := s.GetLeader()
-		if status.GetCode(err) == status.NotLeader && model.NodeID(status.Convert(err).Leader) != s.Config.Network.Self() {
+		if s.isFollowerError(err) {
 			return wait.Never
-		} else if err != nil { // The replica has been elected, and does not serve yet.
+		} else if err != nil {
 			return backoff.NextDelay()
 		}
 		interval, err := runRound(f.Bind(l))

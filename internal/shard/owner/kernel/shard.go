@@ -28,6 +28,7 @@ type Shard struct {
 	bindings  []any
 	observers observerList
 	tasks     []func()
+	loops     leaderLoops
 	// enteredTerm is the last term in which EnterEpoch succeeded.
 	enteredTerm atomic.Uint64
 	clock       clock.TermClock
@@ -37,6 +38,7 @@ type Shard struct {
 // OpenShard opens the local replica of a data shard and starts the features' tasks, which end with the replica.
 func (n *Node) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.StateMachine, error) {
 	s := &Shard{ShardID: id, Config: n.Config, Router: n.Router, node: n}
+	s.AddObserver(&s.loops)
 	for _, openFeature := range n.openFeatures {
 		s.bindings = append(s.bindings, openFeature(s))
 	}
@@ -48,6 +50,7 @@ func (n *Node) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.Stat
 		startTask()
 	}
 	s.tasks = nil
+	s.Replica.AddTask(&s.loops.termTask, MaintenanceDelay, s.wakeLoopsInNewTerm)
 	n.shards.Store(id, s)
 	context.AfterFunc(s.Replica.Context(), func() { n.shards.CompareAndDelete(id, s) })
 	return s.Replica, nil

@@ -68,7 +68,6 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	s.handleListCalls(host)
 }
 
-func (s *shardState) OnNewTerm()       { s.expirySignal.Notify() }
 func (s *shardState) OnCollectionDue() { s.expirySignal.Notify() }
 
 func (s *shardState) OnExpiryChange(expiresAt int64) {

@@ -25,20 +25,11 @@ type Leader struct {
 func NewService(node *kernel.Node, extents *extents.Service, fork *fork.Service) *Service {
 	s := &Service{extents: extents, fork: fork, lineageChecks: newLineageChecks()}
 	s.Feature = kernel.AddFeature(node, func(shard *kernel.Shard) func(kernel.Leader) Leader {
-		shard.AddObserver(termObserver{shard: shard})
 		shard.AddTask(func() { s.startPinRebuild(shard) })
 		return func(l kernel.Leader) Leader { return Leader{l, s} }
 	})
 	return s
 }
-
-// termObserver wakes the recovery loop of a new leader.
-type termObserver struct {
-	kernel.BaseObserver
-	shard *kernel.Shard
-}
-
-func (o termObserver) OnNewTerm() { o.shard.RecoverySignal.Notify() }
 
 // RegisterMethods serves the calls of the feature.
 func (s *Service) RegisterMethods() {
