@@ -23,7 +23,7 @@ const maxDemotionsPerTick = 128
 
 // demoteLostVoter proposes one demotion if the remaining voters can commit it.
 func (r *Replica) demoteLostVoter() {
-	if len(r.dispatched.Voters) <= minVoterCount || r.node.tickDemotionCount >= maxDemotionsPerTick {
+	if r.node.tickDemotionCount >= maxDemotionsPerTick || len(r.dispatched.Voters) <= minVoterCount {
 		return
 	}
 	for _, f := range r.leadership.followers {
