@@ -21,6 +21,8 @@ type target struct {
 	// certificateFile holds the certificate authorities of its https URLs, or is empty.
 	certificateFile string
 	isTemporary     bool
+	// proxyProgram is the gitfleet binary whose proxies the agents use, or is empty.
+	proxyProgram string
 }
 
 // launcher starts targets on this machine, one at a time and each on an empty data directory.
@@ -40,7 +42,7 @@ type launcher struct {
 
 func (l *launcher) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&l.targets, "targets", []string{"gitfleet", "peer"},
-		"what to start and measure in turn: gitfleet (built from this checkout), peer, or the path of a gitfleet binary; append +tls for client TLS")
+		"what to start and measure in turn: gitfleet (built from this checkout), peer, or the path of a gitfleet binary; append +tls for client TLS, and then +proxy for proxies")
 	addCountFlag(flags, &l.repeatCount, "repeats", 1, "rounds through --targets")
 	l.addClusterFlags(flags)
 }
@@ -72,7 +74,8 @@ func (l *launcher) launchTargets(ctx context.Context, measure func(context.Conte
 }
 
 func (l *launcher) launchTarget(ctx context.Context, name string, measure func(context.Context, target) error) error {
-	program, usesTLS := strings.CutSuffix(name, "+tls")
+	program, usesProxies := strings.CutSuffix(name, "+proxy")
+	program, usesTLS := strings.CutSuffix(program, "+tls")
 	commandLine, err := l.buildCommandLine(ctx, program)
 	if err != nil {
 		return err
@@ -98,7 +101,11 @@ func (l *launcher) launchTarget(ctx context.Context, name string, measure func(c
 			return err
 		}
 	}
-	if err := measure(ctx, target{name: name, deployment: process.Deployment, certificateFile: certificateFile, isTemporary: true}); err != nil {
+	started := target{name: name, deployment: process.Deployment, certificateFile: certificateFile, isTemporary: true}
+	if usesProxies {
+		started.proxyProgram = commandLine[0]
+	}
+	if err := measure(ctx, started); err != nil {
 		return fmt.Errorf("%w\nend of the servers' output:\n%s", err, process.ReadLogTail())
 	}
 	return nil

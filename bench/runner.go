@@ -34,6 +34,7 @@ type runner struct {
 	echoPort        int
 	jsonPath        string
 	printsTimeline  bool
+	proxies         deployment.ProxyConfig
 
 	isPostQuantum, poolsConnections bool
 }
@@ -54,6 +55,9 @@ func newScenarioCommand(name, summary string, s scenario.Scenario, addScenarioFl
 	flags.StringVar(&r.clusterFile, "cluster", "", "use the running local cluster that this cluster.json describes")
 	flags.StringSliceVar(&r.urls, "urls", nil, "use the running cluster with these node URLs and the admin token in $"+tokenVariable)
 	flags.StringVar(&r.certificateFile, "ca-file", "", "absolute path of the certificate authorities of a running cluster")
+	flags.StringVar(&r.proxies.Program, "proxy-program", "", "reach a running cluster through proxies of this gitfleet binary, started on this machine")
+	addCountFlag(flags, &r.proxies.Count, "proxies", 8, "proxies of a +proxy target or of --proxy-program; each repository uses one")
+	addCountFlag(flags, &r.proxies.FirstPort, "proxy-port", 8700, "port of the first proxy")
 	flags.DurationVar(&r.timeout, "timeout", 2*time.Minute, "timeout of one operation")
 	flags.BoolVar(&r.isPostQuantum, "post-quantum", false, "negotiate X25519MLKEM768 instead of X25519")
 	flags.BoolVar(&r.poolsConnections, "pool-connections", false, "reuse connections between operations, as a proxy does")
@@ -86,7 +90,7 @@ func (r *runner) runAll(ctx context.Context) error {
 }
 
 func (r *runner) runTargets(ctx context.Context) (err error) {
-	running := target{name: "cluster", certificateFile: r.certificateFile}
+	running := target{name: "cluster", certificateFile: r.certificateFile, proxyProgram: r.proxies.Program}
 	switch token := os.Getenv(tokenVariable); {
 	case r.clusterFile != "":
 		running.deployment, err = deployment.ReadClusterFile(r.clusterFile)
@@ -122,6 +126,13 @@ func (r *runner) runTarget(ctx context.Context, t target) error {
 	run := scenario.Run{
 		Deployment: t.deployment, Recorder: report.NewRecorder(r.name, t.name), Seed: r.seed,
 		CertificateFile: t.certificateFile, SkipCleanup: t.isTemporary,
+	}
+	if config := r.proxies; t.proxyProgram != "" {
+		config.Program, config.CertificateFile, config.Timeout = t.proxyProgram, t.certificateFile, r.timeout
+		if run.Proxies, err = t.deployment.StartProxies(ctx, config); err != nil {
+			return err
+		}
+		defer run.Proxies.Stop()
 	}
 	if r.startAt != 0 {
 		run.StartAt = time.Unix(r.startAt, 0)

@@ -46,6 +46,7 @@ func (r *Report) merge(other *Report) {
 		r.ServerCores[node] = max(r.ServerCores[node], cores)
 	}
 	r.GeneratorCPUSeconds += other.GeneratorCPUSeconds
+	r.ProxyCPUSeconds += other.ProxyCPUSeconds
 	for _, request := range other.Slowest {
 		r.addSlowest(&request)
 	}

@@ -56,6 +56,10 @@ func (r *Report) Print(output io.Writer) {
 	}
 	fmt.Fprintf(output, "throughput: %.0f operations/s; generator CPU %.0f us/operation\n",
 		throughput, r.GeneratorCPUSeconds/r.GetSeconds()/throughput*1e6)
+	if proxyCores := r.ProxyCPUSeconds / r.GetSeconds(); proxyCores > 0 {
+		fmt.Fprintf(output, "proxy CPU: %.2f cores, %.0f us/operation; with the servers' %.1f operations/s for each core\n",
+			proxyCores, proxyCores/throughput*1e6, throughput/(proxyCores+r.SumServerCores()))
+	}
 	if r.KernelThreadCPUSeconds > 0 {
 		fmt.Fprintf(output, "kernel threads of this machine: %.0f us/operation\n", r.KernelThreadCPUSeconds/r.GetSeconds()/throughput*1e6)
 	}

@@ -48,6 +48,13 @@ func (r *Recorder) RecordPhase(name string, start time.Time) {
 	r.report.Hosts.Set(name+", s", r.host, time.Since(start).Seconds())
 }
 
+// SetProxyCPU records what the generator's proxies used in the window.
+func (r *Recorder) SetProxyCPU(used time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.ProxyCPUSeconds = used.Seconds()
+}
+
 // SetKernelThreadCPU records what the kernel threads of the generator's machine used in the window.
 func (r *Recorder) SetKernelThreadCPU(used time.Duration) {
 	r.mutex.Lock()

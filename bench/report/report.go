@@ -97,6 +97,7 @@ type Report struct {
 	// ServerCores is the mean CPU use of each node, its child processes included.
 	ServerCores            map[string]float64 `json:"server_cores"`
 	GeneratorCPUSeconds    float64            `json:"generator_cpu_seconds"`
+	ProxyCPUSeconds        float64            `json:"proxy_cpu_seconds,omitempty"`
 	KernelThreadCPUSeconds float64            `json:"kernel_thread_cpu_seconds,omitempty"`
 	Slowest                []Request          `json:"slowest"`
 	Actors                 *Actors            `json:"actors,omitempty"`

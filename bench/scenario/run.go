@@ -43,7 +43,9 @@ type SelfReporting interface {
 // Run is the environment of one execution of a scenario.
 type Run struct {
 	Deployment *deployment.Deployment
-	Recorder   *report.Recorder
+	// Proxies, unless it is nil, carries every measured request.
+	Proxies  *deployment.Proxies
+	Recorder *report.Recorder
 	// Seed determines all content.
 	Seed uint64
 	// StartAt, unless it is zero, is when load starts, so that several generators can start together.
@@ -107,6 +109,10 @@ func (r *Run) waitForStart(ctx context.Context) error {
 func (r *Run) measureWindow(load func() error) error {
 	readKernelThreadCPU := deployment.MeasureKernelThreads()
 	meter, generatorCPU := r.Deployment.NewCPUMeter(), threads.ReadCPUTime(os.Getpid())
+	if r.Proxies != nil {
+		proxyMeter := r.Proxies.NewCPUMeter()
+		defer func() { r.Recorder.SetProxyCPU(proxyMeter.Sum()) }()
+	}
 	r.Recorder.BeginWindow(time.Now())
 	result := make(chan error)
 	go func() { result <- r.runWithBackground(load) }()
@@ -143,6 +149,9 @@ type attempt struct {
 // beginAttempt measures latency from start, which in an open loop is the scheduled time.
 func (r *Run) beginAttempt(operation, repository string, start time.Time) attempt {
 	node := r.Deployment.PickNode()
+	if r.Proxies != nil {
+		node = r.Proxies.FindProxy(repository)
+	}
 	return attempt{report.Request{Operation: r.labelPrefix + operation, Node: node.ID, Repository: repository, Start: start, IsAuxiliary: r.isAuxiliary}, r, node}
 }
 

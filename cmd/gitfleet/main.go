@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newWorkerCommand())
-	root.AddCommand(newClusterCommand(), newNodeCommand(), newInitCommand(), newAdminTokenCommand(), newSecretCommand())
+	root.AddCommand(newClusterCommand(), newNodeCommand(), newProxyCommand(), newInitCommand(), newAdminTokenCommand(), newSecretCommand())
 	root.AddCommand(newRepoCommand(), newRefCommand(), newTokenCommand(), newCredentialCommand(), newBackupCommand(), newSalvageCommand())
 	root.AddCommand(newWorkspaceCommand())
 	root.AddCommand(newStatusCommand(), newDrainCommand(), newRemoveCommand(), newForceRecoverCommand(), newRecreateShardCommand())

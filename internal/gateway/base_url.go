@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/proxy/tunnel"
 )
 
 var (
@@ -27,7 +28,7 @@ type forwarding struct{ schemes, hosts, ports []string }
 // Forwarding headers need no trusted source: the result appears only in the response to their
 // sender, and is neither cached nor stored. They can select HTTPS but never deselect it.
 func (s *Server) getBaseURL(request *http.Request) string {
-	if s.config.PublicURL != "" {
+	if s.config.PublicURL != "" && !tunnel.IsTunneled(request) {
 		return s.config.PublicURL
 	}
 	forwarded := parseForwarding(request.Header)

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/limiter"
+	"gitfleet/internal/proxy/tunnel"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
@@ -37,6 +38,7 @@ func (s *Server) serveGit(writer http.ResponseWriter, httpRequest *http.Request,
 		request:  smarthttp.ParseHead(httpRequest, operation, name), response: smarthttp.NewResponse(writer),
 	}
 	ctx, request, response := &c.timeline, &c.request, &c.response
+	request.Tunnel, _ = writer.(*tunnel.Exchange)
 	if operation == smarthttp.Push || operation == smarthttp.AdvertisePush {
 		request.Connection = httpserver.GetConnectionState[smarthttp.Connection](writer)
 	}

@@ -23,6 +23,7 @@ import (
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/model"
+	"gitfleet/internal/proxy/tunnel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/filestore"
@@ -47,6 +48,8 @@ type Cluster interface {
 	ForceRemoveNode(ctx context.Context, name string) error
 	ForceRecover(ctx context.Context, lostNames []string) error
 	DescribeLosses(ctx context.Context) (*api.RecoveryResult, error)
+	GetClusterID() string
+	GetNodeURL(model.NodeID) string
 	GetRecoveryID() string
 	HasRecovery(id string) bool
 	RecreateShard(ctx context.Context, shard model.ShardID) error
@@ -90,6 +93,7 @@ type Server struct {
 	git       *gitservice.Service
 	mux       *http.ServeMux
 	http      *httpserver.Server
+	tunnels   *tunnel.Server
 	// stopping ends when Shutdown starts. Ref feeds would otherwise never finish.
 	stopping  context.Context
 	stopFeeds context.CancelFunc
@@ -112,7 +116,8 @@ func New(config Config) (*Server, error) {
 		Backend: s.backend, Directory: config.Directory, Authority: s.authority, Admission: admission.NewController(config.TemporaryDirectory),
 		Extents: config.Extents, Streamer: config.Streamer, GetFault: config.Network.GetFault, MaxRepositoryBytes: config.MaxRepositoryBytes,
 	}
-	s.mux = s.newMux()
+	s.mux, s.tunnels = s.newMux(), tunnel.NewServer(tunnelNode{s}, stallTimeout)
+	s.mux.HandleFunc("GET "+tunnel.Path, s.serveTunnel)
 	s.http = httpserver.New(httpserver.Config{
 		Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout, IdleTimeout: config.IdleTimeout,
 		MaxConnections: connlimit.GetClientLimit(), ConnectionFilter: connectionFilter{s.git.Admission},
@@ -128,6 +133,7 @@ func (s *Server) Serve(listener net.Listener) { s.http.Serve(listener) }
 // Shutdown stops accepting connections and waits for running requests. When ctx ends, it aborts them.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stopFeeds()
+	s.tunnels.Shutdown()
 	defer s.stopRunning()
 	return s.http.Shutdown(ctx)
 }

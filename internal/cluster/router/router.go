@@ -193,7 +193,10 @@ func (r *Router) sendWrite(ctx context.Context, target *shardapi.Target, send se
 		if err != nil {
 			return err
 		}
-		attempt := model.Attempt{Nonce: rand.Uint64(), BaseIndex: baseIndex}
+		attempt, err := startAttempt(ctx, baseIndex)
+		if err != nil {
+			return err
+		}
 		response, err := send(r.network.Peer(node), attempt)
 		if status.GetCode(err) == status.OutcomeUnknown {
 			response, unresolved = Call(ctx, r, shardapi.Resolve, &shardapi.ResolveCall{Shard: shard, Attempt: attempt})
@@ -206,7 +209,7 @@ func (r *Router) sendWrite(ctx context.Context, target *shardapi.Target, send se
 		} else if err != nil {
 			return err
 		}
-		if response.Index != baseIndex { // The response to a replay only repeats baseIndex.
+		if response.Index != attempt.BaseIndex { // The response to a replay only repeats the base.
 			route.base.setIndex(response.Index)
 		}
 		if response.IsReplay {

@@ -7,6 +7,7 @@ import (
 	"gitfleet/internal/gateway/gitservice"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/proxy/tunnel"
 )
 
 // Operation is one of the protocol's endpoints.
@@ -59,6 +60,8 @@ type Request struct {
 	RedirectBase string
 	// Connection is that of a push or push advertisement. It is nil if the server keeps no state for it.
 	Connection *Connection
+	// Tunnel is nil unless the request comes from `gitfleet proxy`.
+	Tunnel *tunnel.Exchange
 	// IsAdmitted is set if the request has passed admission.Controller.CheckCapacity.
 	IsAdmitted bool
 	// AcceptsPushResult is set if the Accept header is that of a Git client's push.

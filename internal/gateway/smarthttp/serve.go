@@ -46,8 +46,7 @@ func (r *Request) Serve(ctx context.Context, service *gitservice.Service, call *
 	if r.isProbe() {
 		return r.serveProbe(response)
 	}
-	// Git sends Basic credentials only after a challenge, which has passed this check.
-	if operation.class == gitservice.AdvertiseWork && !r.IsAdmitted && !strings.HasPrefix(r.authorization, "Basic ") {
+	if operation.class == gitservice.AdvertiseWork && !r.hasPassedCapacityCheck() {
 		if err := service.Admission.CheckCapacity(r.Name); err != nil {
 			return err
 		}
@@ -69,6 +68,11 @@ func (r *Request) Serve(ctx context.Context, service *gitservice.Service, call *
 	if err := call.Admit(ctx, gitservice.Load{HasCapacity: true}); err != nil {
 		return err
 	}
+	if r.Tunnel != nil {
+		if isServed, err := r.serveProxied(ctx, call, response); isServed {
+			return err
+		}
+	}
 	switch r.Operation {
 	case AdvertiseFetch:
 		return call.AdvertiseFetch(ctx, r.getProtocolVersion(), response)
@@ -87,7 +91,7 @@ func (r *Request) Serve(ctx context.Context, service *gitservice.Service, call *
 // advertisePush redirects a client that could repeat a push to a URL with a stamp.
 func (r *Request) advertisePush(ctx context.Context, call *gitservice.Call, response *Response) error {
 	closesConnection := isBesideRelease06eae7c(call.Directory)
-	advertisement, err := call.ReadPushAdvertisement(ctx, &shardapi.PushClient{IsForwarded: r.isForwarded, IsStamped: !r.stamp.IsZero(), EchoesTag: echoesTag(r.userAgent)})
+	advertisement, err := call.ReadPushAdvertisement(ctx, &shardapi.PushClient{IsForwarded: r.isForwarded, IsStamped: !r.stamp.IsZero() || r.Tunnel != nil, EchoesTag: echoesTag(r.userAgent)})
 	if err != nil {
 		return err
 	}

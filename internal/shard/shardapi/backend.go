@@ -35,6 +35,8 @@ type Backend interface {
 	// Fetch answers a git-upload-pack request. It sets call.TermReport itself.
 	Fetch(ctx context.Context, call FetchCall) (*actorapi.FetchResponse, error)
 	Push(ctx context.Context, request *PushRequest) (*model.PushResult, error)
+	// ResolvePush returns the encoded model.PushResult of an attempt from an AttemptSource, or ensures that it is never applied.
+	ResolvePush(ctx context.Context, target Target, attempt model.Attempt) (result []byte, isApplied bool, err error)
 	// ReadEvents returns the ref events after call.AfterSeq, waiting a few seconds for the first. With Target.ID it
 	// also returns the remaining events of a repository that is in its restore window, and then NotFound.
 	ReadEvents(ctx context.Context, call EventsCall) (*actorapi.EventsResponse, error)

@@ -92,7 +92,7 @@ type Advertisement struct {
 type PushClient struct {
 	// IsForwarded is set if the request came through an HTTP proxy.
 	IsForwarded bool `msg:"X,omitempty"`
-	// IsStamped is set if its URL has a stamp.
+	// IsStamped is set if its URL has a stamp, or if its push will be PushRequest.IsSentOnce.
 	IsStamped bool `msg:"S,omitempty"`
 	// EchoesTag asks for Advertisement.Tag.
 	EchoesTag bool `msg:"T,omitempty"`
@@ -111,6 +111,8 @@ type PushRequest struct {
 	// FollowsAdvertisement is set for the push of a Git client. The owner then answers a possible copy of an
 	// earlier push with protocol.PossibleCopyReason.
 	FollowsAdvertisement bool `msg:",omitempty"`
+	// IsSentOnce is set for a push with an AttemptSource, which cannot be such a copy.
+	IsSentOnce bool `msg:"O,omitempty"`
 	// Stamp, ConnectionStamp, MayBeResent, IsBare and IgnoresRedirect are those of pushdedup.Push.
 	Stamp           model.PushStamp `msg:"S,omitzero"`
 	ConnectionStamp model.PushStamp `msg:"C,omitzero"`

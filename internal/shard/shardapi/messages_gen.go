@@ -4152,8 +4152,8 @@ func (z PushClient) Msgsize() (s int) {
 func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -4167,33 +4167,37 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Stamp.IsZero() {
+	if z.IsSentOnce == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.ConnectionStamp.IsZero() {
+	if z.Stamp.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.MayBeResent == false {
+	if z.ConnectionStamp.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.IsBare == false {
+	if z.MayBeResent == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.IgnoresRedirect == false {
+	if z.IsBare == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.HasMarker == false {
+	if z.IgnoresRedirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
+	if z.HasMarker == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
 	if z.Landing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x8000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4246,6 +4250,11 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.FollowsAdvertisement)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "O"
+			o = append(o, 0xa1, 0x4f)
+			o = msgp.AppendBool(o, z.IsSentOnce)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "S"
 			o = append(o, 0xa1, 0x53)
 			o, err = z.Stamp.MarshalMsg(o)
@@ -4254,7 +4263,7 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "C"
 			o = append(o, 0xa1, 0x43)
 			o, err = z.ConnectionStamp.MarshalMsg(o)
@@ -4263,22 +4272,22 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "X"
 			o = append(o, 0xa1, 0x58)
 			o = msgp.AppendBool(o, z.MayBeResent)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "B"
 			o = append(o, 0xa1, 0x42)
 			o = msgp.AppendBool(o, z.IsBare)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "I"
 			o = append(o, 0xa1, 0x49)
 			o = msgp.AppendBool(o, z.IgnoresRedirect)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "M"
 			o = append(o, 0xa1, 0x4d)
 			o = msgp.AppendBool(o, z.HasMarker)
@@ -4290,7 +4299,7 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Tag")
 			return
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Landing"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 			if z.Landing == nil {
@@ -4428,6 +4437,12 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FollowsAdvertisement")
 				return
 			}
+		case "O":
+			z.IsSentOnce, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSentOnce")
+				return
+			}
 		case "S":
 			bts, err = z.Stamp.UnmarshalMsg(bts)
 			if err != nil {
@@ -4561,7 +4576,7 @@ func (z *PushRequest) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 2 + z.Stamp.Msgsize() + 2 + z.ConnectionStamp.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8
+	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Stamp.Msgsize() + 2 + z.ConnectionStamp.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8
 	if z.Landing == nil {
 		s += msgp.NilSize
 	} else {

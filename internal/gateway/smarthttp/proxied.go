@@ -1,0 +1,95 @@
+package smarthttp
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"gitfleet/internal/gateway/gitservice"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/proxy/tunnel"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+)
+
+// `gitfleet proxy` answers the challenge itself, and resolves a push instead of resending it. So its requests
+// need no stamp and no redirect.
+
+// sentOnce is the gitservice.Delivery of a push from a proxy.
+type sentOnce struct{}
+
+func (sentOnce) MayBeResent() bool { return false }
+
+func (sentOnce) IdentifyPush(_ *protocol.PushRequest, request *shardapi.PushRequest) {
+	request.FollowsAdvertisement, request.IsBare, request.IsSentOnce = false, true, true
+}
+
+// serveProxied is the operation of an admitted request that has Request.Tunnel.
+func (r *Request) serveProxied(ctx context.Context, call *gitservice.Call, response *Response) (isServed bool, err error) {
+	switch head := r.Tunnel.Head; {
+	case r.Operation == AdvertiseFetch && r.getProtocolVersion() == 2:
+		return true, sendCapabilities(ctx, call, response)
+	case r.Operation == Fetch && head.StartsCommand:
+		err := admitFetch(ctx, call)
+		return err != nil, err
+	case r.Operation == Push && head.ResolvesAttempt:
+		return true, resolvePush(ctx, call, head, response)
+	case r.Operation == Push:
+		return true, call.ReceivePack(shardapi.WithAttemptSource(ctx, r.Tunnel), sentOnce{}, r.Input, response)
+	}
+	return false, nil
+}
+
+// sendCapabilities lets the proxy reuse them if the token names one repository, whose format can no longer change.
+func sendCapabilities(ctx context.Context, call *gitservice.Call, response *Response) error {
+	advertisement, err := call.Backend.Advertise(ctx, call.Target, nil, 2)
+	if err != nil {
+		return err
+	}
+	header := Header{ContentType: response.contentType}
+	if !call.Target.TokenRepo.IsZero() && !advertisement.AdoptsFormat {
+		header.Fields = []Field{{tunnel.ReusableField, "true"}}
+	}
+	call.Reservation.Leave()
+	response.Send(header, protocol.AppendCapabilitiesV2(nil, advertisement.Format))
+	return nil
+}
+
+// admitFetch runs the advertisement that the proxy has answered, because only that request of a fetch is refused under load.
+func admitFetch(ctx context.Context, call *gitservice.Call) error {
+	if err := call.Admission.CheckCapacity(call.Subject); err != nil {
+		return err
+	}
+	if err := call.Reservation.Enter(ctx, call.Admission.Initial); err != nil {
+		return err
+	}
+	defer call.Reservation.Leave()
+	_, err := call.Backend.Advertise(ctx, call.Target, nil, 2)
+	return err
+}
+
+func resolvePush(ctx context.Context, call *gitservice.Call, head *tunnel.RequestHead, response *Response) error {
+	if head.Attempt == nil {
+		return status.Errorf(status.Invalid, "the request to resolve an attempt names none")
+	}
+	if err := call.Reservation.Enter(ctx, call.Admission.Continuation); err != nil {
+		return err
+	}
+	result, isApplied, err := call.Backend.ResolvePush(ctx, call.Target, *head.Attempt)
+	if err != nil {
+		return err
+	}
+	call.Reservation.Leave()
+	header := Header{ContentType: "application/octet-stream"}
+	if !isApplied {
+		header.StatusCode = http.StatusNoContent
+	}
+	response.Send(header, result)
+	return nil
+}
+
+// hasPassedCapacityCheck reports whether an advertisement follows a check of admission.Controller.CheckCapacity.
+// Git sends Basic credentials only after a challenge, which has passed one unless a proxy has answered it.
+func (r *Request) hasPassedCapacityCheck() bool {
+	return r.IsAdmitted || r.Tunnel == nil && strings.HasPrefix(r.authorization, "Basic ")
+}

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+
+	"gitfleet/internal/gateway/httpserver"
+	"gitfleet/internal/model"
+	"gitfleet/internal/proxy/tunnel"
+	"gitfleet/internal/support/connlimit"
+	"gitfleet/internal/support/status"
+)
+
+// announcedPeerCount other nodes are named to a proxy, so that it outlasts the nodes of its configuration.
+const announcedPeerCount = 3
+
+// serveTunnel serves the connection of a `gitfleet proxy` until it ends.
+func (s *Server) serveTunnel(writer http.ResponseWriter, request *http.Request) {
+	if version := s.config.Directory.GetClusterVersion(); version < model.ClusterVersion5 {
+		writeJSONError(writer, status.Errorf(status.Unavailable, "the cluster version is %d: a proxy needs %d", version, model.ClusterVersion5))
+		return
+	}
+	if request.Header.Get("Upgrade") != tunnel.Protocol {
+		writeJSONError(writer, status.Errorf(status.Invalid, "the header 'Upgrade: %s' is missing: a load balancer must pass it on", tunnel.Protocol))
+		return
+	}
+	address := netip.AddrPortFrom(findClientAddress(request, s.config.TrustedProxies), 0)
+	conn, err := httpserver.Upgrade(writer, tunnel.Protocol)
+	if err != nil {
+		writeJSONError(writer, markInvalid(err))
+		return
+	}
+	s.tunnels.ServeConn(conn, connlimit.FromContext(request.Context()), address.String())
+}
+
+// tunnelNode implements tunnel.Node.
+type tunnelNode struct{ *Server }
+
+func (n tunnelNode) ServeTunneled(exchange *tunnel.Exchange, request *http.Request) {
+	n.ServeHTTP(exchange, request)
+}
+
+func (n tunnelNode) GetStatus() *tunnel.NodeStatus {
+	config := &n.config
+	described := &tunnel.NodeStatus{
+		ClusterID: config.Cluster.GetClusterID(), ShardCount: config.Directory.GetShardCount(), URL: config.Cluster.GetNodeURL(config.Network.Self()),
+		IsReady: config.Network.GetFault() == nil && config.Cluster.IsReady(),
+	}
+	liveNodes, start := config.Directory.ListLiveNodes(), rand.Uint()
+	for offset := range uint(min(len(liveNodes), announcedPeerCount)) {
+		described.PeerURLs = append(described.PeerURLs, config.Cluster.GetNodeURL(liveNodes[(start+offset)%uint(len(liveNodes))]))
+	}
+	return described
+}
+
+func (n tunnelNode) FindRoute(shard model.ShardID) (ownerURL string, baseIndex uint64) {
+	owner, baseIndex := n.config.Router.GetKnownRoute(shard)
+	if owner != 0 && owner != n.config.Network.Self() {
+		ownerURL = n.config.Cluster.GetNodeURL(owner)
+	}
+	return ownerURL, baseIndex
+}
+
+func (n tunnelNode) GetRecoveryID() string      { return n.config.Cluster.GetRecoveryID() }
+func (n tunnelNode) HasRecovery(id string) bool { return n.config.Cluster.HasRecovery(id) }

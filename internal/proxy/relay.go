@@ -1,0 +1,229 @@
+package proxy
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"gitfleet/api"
+	"gitfleet/internal/gateway/httpserver"
+	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/proxy/tunnel"
+	"gitfleet/internal/support/status"
+)
+
+const (
+	// A response is held back until it is complete, has maxHeldBytes, or has taken maxHoldTime.
+	maxHeldBytes = 64 << 20
+	maxHoldTime  = 2 * time.Second
+	// While maxStreamingCount responses are past that point, further ones are spooled to their end.
+	maxStreamingCount = 96
+)
+
+var (
+	errResponseChanged = errors.New("the repeated response differs from the part that the client has")
+	hashSeed           = maphash.MakeSeed()
+
+	evictionBody     = encodeRESTError(status.Errorf(status.Overloaded, "the proxy has too many connections; nothing was applied, retry the request"))
+	evictionResponse = fmt.Appendf(nil, "HTTP/1.1 429 Too Many Requests\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
+		"Retry-After: 1\r\nConnection: close\r\n\r\n%s", len(evictionBody), evictionBody)
+)
+
+// relay gives a client one response, whichever transmission of its request completes it.
+//
+// What is held back can be replaced by any other response. What the client has can be continued only by a response
+// that starts with the same bytes. So the client gets exactly the response of one transmission, apart from keepalives.
+type relay struct {
+	// writer is nil if the response is only held.
+	writer http.ResponseWriter
+	isGit  bool
+	// isPush allows an error as a side-band message, and closesConnection ends the client's connection.
+	isPush, closesConnection bool
+	slots                    *semaphore.Weighted
+	hasSlot                  bool
+
+	// head is that of the current transmission, or nil before it has arrived.
+	head      *tunnel.ResponseHead
+	startedAt time.Time
+	held      spool
+	// repeatedBytes of the current body have been compared with what the client has.
+	repeatedBytes int64
+	repeatedHash  maphash.Hash
+
+	// sentHead is nil until the client has a part of the response.
+	sentHead  *tunnel.ResponseHead
+	sentBytes int64
+	sentHash  maphash.Hash
+}
+
+func (r *relay) discardResponse() {
+	r.head = nil
+	r.held.reset()
+}
+
+func (r *relay) release() {
+	r.held.reset()
+	if r.hasSlot {
+		r.slots.Release(1)
+	}
+}
+
+func (r *relay) beginResponse(head *tunnel.ResponseHead) {
+	r.held.reset()
+	r.head, r.startedAt, r.repeatedBytes = head, time.Now(), 0
+	r.repeatedHash.SetSeed(hashSeed)
+}
+
+func (r *relay) addFrame(frame *tunnel.Frame) (err error) {
+	if r.head == nil {
+		return errors.New("the response has no head")
+	}
+	data, isKeepalive := frame.Data, false
+	if r.writer == nil || r.head.StatusCode >= http.StatusBadRequest {
+		_, err = r.held.Write(data)
+		return err
+	}
+	if r.isGit && frame.IsFlushed {
+		data, isKeepalive = bytes.CutSuffix(data, []byte(pktline.KeepalivePacket))
+	}
+	if data, err = r.skipSentBytes(data); err != nil || r.repeatedBytes < r.sentBytes {
+		return err
+	}
+	if !r.hasSlot && !frame.IsLast && (r.held.getSize() >= maxHeldBytes || time.Since(r.startedAt) >= maxHoldTime) {
+		r.hasSlot = r.slots.TryAcquire(1)
+	}
+	isUrgent := isKeepalive || frame.IsFlushed && !r.isGit
+	if !r.hasSlot && !isUrgent {
+		if _, err := r.held.Write(data); err == nil { // Without room, the response advances at the pace of the client.
+			return nil
+		}
+	}
+	if err := r.sendHeldBytes(-1); err != nil {
+		return err
+	}
+	if _, err = r.Write(data); err == nil && isKeepalive {
+		_, err = io.WriteString(r.writer, pktline.KeepalivePacket)
+	}
+	if err == nil && isUrgent {
+		err = http.NewResponseController(r.writer).Flush()
+	}
+	return err
+}
+
+// skipSentBytes returns the part of data that the client does not have.
+func (r *relay) skipSentBytes(data []byte) ([]byte, error) {
+	if r.sentHead != nil && (r.head.StatusCode != r.sentHead.StatusCode || findField(r.head, "Content-Length") != findField(r.sentHead, "Content-Length")) {
+		return nil, errResponseChanged
+	}
+	count := min(int64(len(data)), r.sentBytes-r.repeatedBytes)
+	if count == 0 {
+		return data, nil
+	}
+	_, _ = r.repeatedHash.Write(data[:count]) // It never fails.
+	if r.repeatedBytes += count; r.repeatedBytes == r.sentBytes && r.repeatedHash.Sum64() != r.sentHash.Sum64() {
+		return nil, errResponseChanged
+	}
+	return data[count:], nil
+}
+
+// Write sends the next bytes of the body to the client.
+func (r *relay) Write(data []byte) (int, error) {
+	_, _ = r.sentHash.Write(data) // It never fails.
+	r.sentBytes += int64(len(data))
+	r.repeatedBytes = r.sentBytes
+	return r.writer.Write(data)
+}
+
+// sendHeldBytes sends the head first if necessary. contentLength is negative if it is unknown.
+func (r *relay) sendHeldBytes(contentLength int64) error {
+	if r.sentHead == nil {
+		r.sentHead = r.head
+		r.sentHash.SetSeed(hashSeed)
+		fields := make([]httpserver.Field, 0, len(r.head.Fields)+1)
+		for _, field := range r.head.Fields {
+			if field.Name != "Connection" && field.Name != tunnel.ReusableField {
+				fields = append(fields, httpserver.Field(field))
+			}
+		}
+		if r.closesConnection {
+			fields = append(fields, httpserver.Field{Name: "Connection", Value: "close"})
+		}
+		httpserver.WriteHead(r.writer, r.head.StatusCode, contentLength, fields)
+	}
+	if r.held.getSize() == 0 {
+		return nil
+	}
+	defer r.held.reset()
+	_, err := io.Copy(r, r.held.newReader())
+	return err
+}
+
+// finishResponse sends the rest of a response whose last frame has been added.
+func (r *relay) finishResponse() error {
+	if r.sentHead != nil && r.head.StatusCode != r.sentHead.StatusCode {
+		return r.describeResponse()
+	}
+	if r.repeatedBytes < r.sentBytes {
+		return errResponseChanged
+	}
+	return r.sendHeldBytes(r.held.getSize())
+}
+
+// describeResponse returns the held response as an error.
+func (r *relay) describeResponse() error {
+	const maxTextBytes = 1000
+	text, _ := io.ReadAll(io.LimitReader(r.held.newReader(), maxTextBytes)) // The status suffices.
+	return fmt.Errorf("HTTP %d: %s", r.head.StatusCode, strings.TrimSpace(string(text)))
+}
+
+// sendError answers with an error of the proxy. It aborts a response that has begun, unless Git can display err in it.
+func (r *relay) sendError(err error) {
+	message := "gitfleet proxy: " + err.Error() + "\n"
+	if r.sentHead != nil {
+		if !r.isPush || r.sentBytes > 0 {
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = r.writer.Write(pktline.AppendFlush(pktline.AppendBand(nil, pktline.ErrorBand, []byte(message)))) // The client is gone if this fails.
+		return
+	}
+	header, body := r.writer.Header(), []byte(message)
+	if header.Set("Content-Type", "text/plain; charset=utf-8"); !r.isGit {
+		header.Set("Content-Type", "application/json")
+		body = encodeRESTError(err)
+	}
+	header.Set("Connection", "close")
+	switch status.GetCode(err) {
+	case status.Invalid:
+		r.writer.WriteHeader(http.StatusBadRequest)
+	case status.Unavailable:
+		header.Set("Retry-After", "1")
+		r.writer.WriteHeader(http.StatusServiceUnavailable)
+	default:
+		r.writer.WriteHeader(http.StatusGatewayTimeout)
+	}
+	_, _ = r.writer.Write(body) // The client is gone if this fails.
+}
+
+func encodeRESTError(err error) []byte {
+	code := status.GetCode(err)
+	body, _ := json.Marshal(api.ErrorResponse{Error: api.Error{ // Every api.ErrorResponse has an encoding.
+		Code: string(code), Message: "gitfleet proxy: " + err.Error(), Retryable: code == status.Unavailable || code == status.Overloaded,
+	}})
+	return body
+}
+
+func findField(head *tunnel.ResponseHead, name string) string {
+	if index := slices.IndexFunc(head.Fields, func(field tunnel.Field) bool { return field.Name == name }); index >= 0 {
+		return head.Fields[index].Value
+	}
+	return ""
+}

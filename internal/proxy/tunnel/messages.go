@@ -1,0 +1,84 @@
+// Package tunnel carries HTTP requests from `gitfleet proxy` to a node.
+//
+// The proxy upgrades a connection to the node's client port, and runs gRPC on it. Each bidirectional stream
+// carries one request after another, so a small request and its response are one Frame each, and gRPC joins the
+// frames of concurrent streams in one write. A tunnel has no credentials: each request has its client's token.
+// See journal/design/proxy.md.
+package tunnel
+
+import (
+	"gitfleet/internal/model"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:32768
+
+// Frame is one message of a stream. The first of a request has Request, and the first of a response has Response.
+type Frame struct {
+	Request  *RequestHead  `msg:"q,omitempty"`
+	Response *ResponseHead `msg:"r,omitempty"`
+	// Data continues the body.
+	Data []byte `msg:"d,omitempty"`
+	// IsLast completes the body. A stream that ends before that has failed.
+	IsLast bool `msg:"l,omitempty"`
+	// IsFlushed is set if the client waits for Data.
+	IsFlushed bool `msg:"f,omitempty"`
+	// EndsStream accompanies IsLast if the node has not read the whole request.
+	EndsStream bool `msg:"e,omitempty"`
+	// Attempt is the only field of its frame. The node sends it if no earlier attempt of a push can be applied,
+	// and starts it only after the proxy has sent it back.
+	Attempt *model.Attempt `msg:"a,omitempty"`
+}
+
+// Field is a header field with a canonical name.
+//
+//msgp:tuple Field
+type Field struct{ Name, Value string }
+
+// RequestHead describes a request.
+type RequestHead struct {
+	// IsProbe asks only for ResponseHead.Status.
+	IsProbe bool    `msg:"p,omitempty"`
+	Method  string  `msg:"m"`
+	Target  string  `msg:"t"`
+	Host    string  `msg:"h"`
+	Fields  []Field `msg:"f"`
+	// ContentLength is exact, because the proxy has the whole body.
+	ContentLength int64 `msg:"n,omitempty"`
+	// RecoveryID is the last forced recovery that the proxy knows. A node that has taken no part in it serves nothing.
+	RecoveryID string `msg:"R,omitempty"`
+	// Shard is that of the request's repository, or 0.
+	Shard model.ShardID `msg:"s,omitempty"`
+	// StartsCommand is set for the first POST of a fetch whose advertisement the proxy has answered.
+	StartsCommand bool `msg:"c,omitempty"`
+	// Attempt is the request id of a Git push. If it is nil, the node proposes one.
+	Attempt *model.Attempt `msg:"a,omitempty"`
+	// ResolvesAttempt asks for the outcome of Attempt instead of a push. The answer is 200 with an encoded
+	// model.PushResult, or 204 if Attempt is never applied.
+	ResolvesAttempt bool `msg:"v,omitempty"`
+}
+
+// ResponseHead describes a response.
+type ResponseHead struct {
+	// IsForeign refuses a request because of its RecoveryID. No other field is set.
+	IsForeign  bool    `msg:"F,omitempty"`
+	StatusCode int     `msg:"s"`
+	Fields     []Field `msg:"f"`
+	// RecoveryID is set if the node knows a later recovery than the request names.
+	RecoveryID string `msg:"R,omitempty"`
+	// OwnerURL is set if another node owns RequestHead.Shard.
+	OwnerURL string `msg:"o,omitempty"`
+	// BaseIndex, unless it is 0, is a recent model.Attempt.BaseIndex of that shard.
+	BaseIndex uint64      `msg:"b,omitempty"`
+	Status    *NodeStatus `msg:"S,omitempty"`
+}
+
+// NodeStatus answers a probe.
+type NodeStatus struct {
+	ClusterID  string
+	ShardCount int
+	IsReady    bool
+	// URL is the node's own, and PeerURLs are those of a few other nodes.
+	URL      string
+	PeerURLs []string
+}
