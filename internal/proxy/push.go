@@ -160,7 +160,7 @@ func (c *call) resolveAttempt(failure outcome) (isApplied bool, err error) {
 func (c *call) encodeReport(encodedResult *spool) ([]byte, error) {
 	data, err := io.ReadAll(encodedResult.newReader())
 	var result model.PushResult
-	if err == nil {
+	if err == nil && len(data) > 0 { // An empty result accepts every update.
 		_, err = result.UnmarshalMsg(data)
 	}
 	body := c.body.newReader()

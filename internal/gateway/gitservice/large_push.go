@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
 )
@@ -217,7 +218,7 @@ func (e *pushExchange) finishReport(ctx context.Context, push *pendingPush) erro
 		e.recordRejection(result)
 		return e.Reservation.SendBytes(ctx, e.output, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
 	}
-	if isRefusal(status.GetCode(err)) && !e.delivery.MayBeResent() {
+	if isRefusal(status.GetCode(err)) && !e.delivery.MayBeResent() && shardapi.FindAttemptSource(ctx) == nil { // A proxy repeats an aborted push.
 		return e.sendFatalError(notAppliedPrefix + err.Error())
 	}
 	return err

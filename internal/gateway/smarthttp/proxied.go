@@ -21,7 +21,7 @@ type sentOnce struct{}
 func (sentOnce) MayBeResent() bool { return false }
 
 func (sentOnce) IdentifyPush(_ *protocol.PushRequest, request *shardapi.PushRequest) {
-	request.FollowsAdvertisement, request.IsBare, request.IsSentOnce = false, true, true
+	request.IsSentOnce = true
 }
 
 // serveProxied is the operation of an admitted request that has Request.Tunnel.

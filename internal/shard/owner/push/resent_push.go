@@ -74,9 +74,9 @@ type CheckedPush struct {
 	verdict pushdedup.Verdict
 }
 
-// isGitPush reports whether request comes from git-receive-pack, and not from a REST write.
+// isGitPush reports whether request comes from git-receive-pack, and may arrive twice. It is false for a REST write.
 func isGitPush(request *shardapi.PushRequest) bool {
-	return request.Landing == nil && (request.FollowsAdvertisement || slices.ContainsFunc(request.Updates, protocol.IsLanding))
+	return request.Landing == nil && !request.IsSentOnce && (request.FollowsAdvertisement || slices.ContainsFunc(request.Updates, protocol.IsLanding))
 }
 
 func DescribePush(request *shardapi.PushRequest) pushdedup.Push {

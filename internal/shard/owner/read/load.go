@@ -18,7 +18,8 @@ func admitCommand(repository *model.Repository) (*shardapi.AdvertiseResponse, er
 		return nil, limiter.ErrOverloaded
 	}
 	return &shardapi.AdvertiseResponse{
-		Advertisement: shardapi.Advertisement{Format: repository.State.Format}, Family: key.Family, IsElastic: !limiter.Get().IsInteractive(key),
+		Advertisement: shardapi.Advertisement{Format: repository.State.Format, AdoptsFormat: repository.State.Adoptions.Has(model.AdoptsFormat)},
+		Family:        key.Family, IsElastic: !limiter.Get().IsInteractive(key),
 	}, nil
 }
 

@@ -48,7 +48,6 @@ func (l Leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 		return nil, err
 	}
 	response.Advertisement.DefaultBranch = state.DefaultBranch
-	response.Advertisement.AdoptsFormat = state.Adoptions.Has(model.AdoptsFormat)
 	if call.ForPush {
 		if err := l.CheckPushAllowed(repository, diskspace.MinForWrites); err != nil {
 			return nil, err

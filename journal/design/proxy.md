@@ -1,0 +1,85 @@
+# A proxy on the agents' host
+
+## Problem
+
+45% of an operation's server CPU was the client's new TLS connection, and another fifth was the hop from a random node to the
+owner. Git cannot keep a connection between commands, follow an owner, or retry. A process on its host can do all three.
+
+## Invariants
+
+1. The proxy has no authority. Every ref, pack and refusal comes from a request that began after the client's request.
+   It answers only the challenge, and capabilities that cannot change for the client's token.
+2. A node starts only an attempt of a push that the proxy knows, and a further one only if no earlier one can be applied.
+   So at most one attempt of a push is applicable, and the proxy can name it.
+3. A client gets exactly the response of one transmission, the result that committed with its push, a refusal after which nothing is
+   applied, or "unknown".
+4. Each request names the last forced recovery that the proxy knows, and only a node that has it can name a later one.
+
+What else touches the data: attempt records leave their ring by count and age, and resolution then fails, which is "unknown". A forced
+recovery that drops an attempt's base refuses its resolution. Deletion and revocation make it "unknown". No stored form changes. Tunnels
+need cluster version 5, because an earlier owner would treat their pushes as possible duplicates.
+
+## The protocol
+
+An echo server on one core, with requests of 500 and responses of 600 bytes over TLS. Cells are its CPU time in µs for each request, in three
+runs on a busy machine. "Coalesced" adds a goroutine that joins the writes of all streams. With 1,000 nodes and thousands of proxies, a
+connection rarely has two requests, so the first column is the one that counts at scale.
+
+| Protocol | 64 connections, 1 request each | 4 connections, 16 requests each |
+| --- | --- | --- |
+| Bare TLS, a connection for each request (the floor) | 13, 13, 17 | 13, 14, 14 |
+| net/http, HTTP/1.1 | 33, 38, 39 | 35, 36, 38 |
+| x/net/http2 | 66, 77, 84 | 58, 60, 61 |
+| x/net/http2, coalesced | 52, 64, 70 | 32, 44, 49 |
+| smux, a stream for each request | 56, 83, 88 | 54, 54, 58 |
+| smux, coalesced | 45, 53, 56 | 25, 25, 30 |
+| smux, reused streams | 27, 28, 30 | 17, 17, 18 |
+| smux, reused streams, coalesced | 27, 33, 36 | 7, 7, 16 |
+| yamux, a stream for each request | 60, 75, 92 | 57, 64, 68 |
+| yamux, coalesced | 39, 40, 47 | 19, 22, 22 |
+| yamux, reused streams, coalesced | 16, 20, 23 | 4, 5, 6 |
+| gRPC, unary | 29, 30, 43 | 18, 20, 29 |
+| **gRPC, reused streams** | **18, 24, 26** | **6, 6, 8** |
+
+Reusing streams matters more than the library, because opening and closing one costs frames and wake-ups. gRPC is within 4 µs of the best row without a writer
+of our own, and it has the cancellation, the limits and the graceful close that a public port needs. I had expected HTTP/2 to be good enough. It would have cost a third of the budget.
+
+The tunnel starts with an HTTP upgrade. ALPN `h2` would have attracted git itself, and needs a second mechanism without TLS.
+
+## Request ids
+
+| Option | Verdict |
+| --- | --- |
+| An idempotency record for each push | A catalog row for 24 hours: 2.6 billion rows at 30,000 pushes/s |
+| One nonce from the proxy, with a base index that the node chooses | Unsafe. An abort is found only after the attempt's base, so a late node could choose a base beyond it |
+| Resend the same attempt | The copy can be rejected as stale before the owner looks at the attempt |
+| **The proxy supplies the [attempt](attempts.md), and confirms each further one** | Chosen. It adds no storage: every write has a record of 24 bytes in the ring already |
+
+The advertisement's response carries the base index, so a push is one frame each way. A large push outlasts its base, and costs one more round trip.
+A push that is wholly rejected writes nothing. Its resolution commits an abort, and the resent push is decided afresh, so the client still sees one decision.
+
+REST writes are rare and use their idempotency keys. Only a success is recorded there. After an interruption, a delayed first transmission could still
+be applied after a rejected second one, so that rejection is reported as "unknown".
+
+The hop from git to the proxy can duplicate a push only if the proxy restarts. The proxy closes the connection after the advertisement, which costs little on loopback, and libcurl
+resends only on a reused one. JGit resends on any, so each of its pushes uses up an advertisement of the same process. A copy still passes if the same token advertises in between.
+
+## Two requests for a fetch
+
+Protocol v2 has three, and the first returns only constants and the object format.
+
+| Option | Verdict |
+| --- | --- |
+| Answer in protocol v0 | It advertises every ref, and loses unborn branches |
+| Fetch the refs with the first request, and answer `ls-refs` from them | A client with pooled connections could get the refs of an earlier command |
+| Remember the format by name | A name can be reused with another format, which would fail a command |
+| **Remember it for a token that names one repository** | Chosen. The first fetch of a token, and each fetch of a namespace token, has three requests |
+
+Load refuses only the first request of a command, so the node runs the skipped advertisement in its own process before the `ls-refs`.
+
+## Routes
+
+A proxy never loads the placement map: thousands of them would fetch it at each change. A response names the owner if another node has served it. The proxy
+dials that node in the background, and meanwhile uses any other. An idle connection closes after five minutes. Beyond 400, requests are forwarded.
+
+gRPC tests a silent connection after 10 s at the earliest. So the proxy probes a node for which a request has waited 0.5 s, and gives it 2 s to send any byte.

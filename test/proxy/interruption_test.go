@@ -1,0 +1,116 @@
+package proxy
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/git/pktline"
+	"gitfleet/test/testcluster"
+)
+
+func TestProxy_hidesAnInterruption(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	node := cluster.Nodes[0]
+	relay := startRelay(t, getAddress(node))
+	proxy := cluster.StartProxy(t, []string{relay.url}, "--direct=false")
+	rewind := func(a *agent) error {
+		_, err := a.TryGit("push", "--force", node.GetRemote(a.repository.Name), a.firstCommit+":refs/heads/main")
+		return err
+	}
+
+	for name, size := range map[string]int{"small": 100, "large": 3 << 20} {
+		t.Run("an applied "+name+" push is reported and not repeated", func(t *testing.T) {
+			a, before := startAgent(t, proxy, "applied/"+name), proxy.ReadMetric(appliedResolutions)
+			a.CommitFile("file", testcluster.GenerateBytes(1, size))
+			relay.breakAt("unpack ok", func(func()) { assert.NoError(t, rewind(a)) })
+			a.RunGit("push")
+			require.Equal(t, a.firstCommit, a.readTip("origin"))
+			require.Greater(t, proxy.ReadMetric(appliedResolutions), before)
+		})
+	}
+	t.Run("a partial rejection is reported as it committed", func(t *testing.T) {
+		a := startAgent(t, proxy, "agents/partial")
+		a.CommitFile("file", []byte("content"))
+		relay.breakAt("unpack ok", func(func()) {
+			_, err := a.TryGit("push", node.GetRemote(a.repository.Name), ":refs/heads/topic")
+			assert.NoError(t, err)
+		})
+		_, err := a.TryGit("push", "origin", "main:refs/heads/topic", "main:refs/heads/main/nested")
+		require.ErrorContains(t, err, "[new branch]      main -> topic")
+		require.ErrorContains(t, err, "[remote rejected] main -> main/nested")
+		require.Empty(t, a.RunGit("ls-remote", "origin", "topic"))
+	})
+	t.Run("a delayed push is never applied", func(t *testing.T) {
+		a, before := startAgent(t, proxy, "agents/delayed"), proxy.ReadMetric(abortedResolutions)
+		tip, deliveries := a.CommitFile("file", []byte("content")), make(chan func(), 1)
+		relay.breakAt("PACK", func(deliver func()) { deliveries <- deliver })
+		a.RunGit("push")
+		require.Equal(t, tip, a.readTip("origin"))
+		require.Greater(t, proxy.ReadMetric(abortedResolutions), before)
+		require.NoError(t, rewind(a))
+		countArrivals := func() float64 {
+			return node.ReadMetric(`gitfleet_router_retries_total{code="attempt_expired"}`) + node.ReadMetric(`gitfleet_http_request_duration_seconds_count{operation="push"}`)
+		}
+		arrivalCount := countArrivals()
+		(<-deliveries)()
+		testcluster.WaitUntil(t, func() error {
+			if countArrivals() == arrivalCount {
+				return errors.New("the delayed push has not reached its owner")
+			}
+			return nil
+		})
+		require.Equal(t, a.firstCommit, a.readTip("origin"))
+	})
+	t.Run("an outcome that cannot be read is unknown", func(t *testing.T) {
+		a := startAgent(t, proxy, "agents/unknown")
+		a.CommitFile("file", []byte("content"))
+		relay.breakAt("unpack ok", func(func()) { assert.NoError(t, node.TryCall(http.MethodDelete, "/v1/repos/agents/unknown", nil, nil)) })
+		_, err := a.TryGit("push")
+		require.ErrorContains(t, err, "504")
+	})
+	t.Run("a clone is repeated", func(t *testing.T) {
+		a, content := startAgent(t, proxy, "agents/cloned"), testcluster.GenerateBytes(2, 2<<20)
+		a.RunGit("config", "core.compression", "0")
+		tip := a.CommitFile("file", bytes.Join([][]byte{content, content[:1000]}, bytes.Repeat([]byte("[marker]"), 3)))
+		a.RunGit("push")
+		relay.breakAt("[marker]", func(func()) {})
+		require.Equal(t, tip, testcluster.CloneWorkTree(t, proxy.GetRemote(a.repository.Name)).RunGit("rev-parse", "HEAD"))
+		require.Nil(t, relay.fault.Load())
+	})
+	t.Run("a REST write is applied once", func(t *testing.T) {
+		relay.breakAt(`"remote"`, func(func()) {})
+		created := proxy.CreateRepository("agents/created")
+		require.Nil(t, relay.fault.Load())
+		var current api.Repository
+		node.WithToken(created.Token).Call(http.MethodGet, "/v1/repos/agents/created", nil, &current)
+		require.Equal(t, created.ID, current.ID)
+	})
+	t.Run("a REST failure after an interruption is unknown", func(t *testing.T) {
+		relay.breakAt("agents/created", func(func()) {})
+		response := proxy.Send(http.MethodPost, "/v1/repos", api.CreateRequest{Name: "agents/created"})
+		require.Equal(t, http.StatusGatewayTimeout, response.StatusCode)
+		require.Contains(t, string(response.Body), "outcome_unknown")
+	})
+	t.Run("a client cannot resend a push", func(t *testing.T) {
+		const path = "/agents/created.git/"
+		send := func(method, path string, body any, userAgent string) *testcluster.Response {
+			response, err := proxy.TrySend(method, path, body, http.Header{"User-Agent": {userAgent}})
+			require.NoError(t, err)
+			return response
+		}
+		send(http.MethodGet, path+"info/refs?service=git-receive-pack", nil, "JGit/6")
+		for _, expected := range []int{http.StatusOK, http.StatusGatewayTimeout} {
+			require.Equal(t, expected, send(http.MethodPost, path+"git-receive-pack", pktline.FlushPacket, "JGit/6").StatusCode)
+		}
+		a := startAgent(t, proxy, "agents/resent")
+		a.CommitFile("file", []byte("content"))
+		require.Regexp(t, `(?s)Connection: close.*POST /agents/resent`, a.TraceGit("push"), "libcurl resends only on a reused connection")
+	})
+}
