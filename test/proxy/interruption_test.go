@@ -105,7 +105,7 @@ func TestProxy_hidesAnInterruption(t *testing.T) {
 			require.NoError(t, err)
 			return response
 		}
-		send(http.MethodGet, path+"info/refs?service=git-receive-pack", nil, "JGit/6")
+		require.Equal(t, http.StatusOK, send(http.MethodGet, path+"info/refs?service=git-receive-pack", nil, "JGit/6").StatusCode)
 		for _, expected := range []int{http.StatusOK, http.StatusGatewayTimeout} {
 			require.Equal(t, expected, send(http.MethodPost, path+"git-receive-pack", pktline.FlushPacket, "JGit/6").StatusCode)
 		}
