@@ -128,7 +128,10 @@ func New(config Config) (*Server, error) {
 }
 
 // Serve accepts the connections of a result of httpserver.Listen until Shutdown.
-func (s *Server) Serve(listener net.Listener) { s.http.Serve(listener) }
+func (s *Server) Serve(listener net.Listener) {
+	go s.tunnels.Serve()
+	s.http.Serve(listener)
+}
 
 // Shutdown stops accepting connections and waits for running requests. When ctx ends, it aborts them.
 func (s *Server) Shutdown(ctx context.Context) error {

@@ -45,7 +45,7 @@ type Server struct {
 	stop     context.CancelFunc
 }
 
-// NewServer returns a running server. The caller calls Shutdown.
+// NewServer returns a server that accepts connections once Serve runs.
 func NewServer(node Node, stallTimeout time.Duration) *Server {
 	s := &Server{node: node, stallTimeout: stallTimeout}
 	s.stopping, s.stop = context.WithCancel(context.Background())
@@ -60,9 +60,11 @@ func NewServer(node Node, stallTimeout time.Duration) *Server {
 	s.grpc.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Streams: []grpc.StreamDesc{{
 		StreamName: methodName, Handler: s.serveStream, ClientStreams: true, ServerStreams: true,
 	}}}, nil)
-	go func() { _ = s.grpc.Serve(s.listener) }() // It fails only because Shutdown closes the listener.
 	return s
 }
+
+// Serve runs until Shutdown.
+func (s *Server) Serve() { _ = s.grpc.Serve(s.listener) } // It fails only because Shutdown closes the listener.
 
 // ServeConn serves an upgraded connection until it ends. entry limits it and its streams, and remoteAddress is the proxy's.
 func (s *Server) ServeConn(conn net.Conn, entry *connlimit.Entry, remoteAddress string) {
