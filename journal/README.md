@@ -84,6 +84,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The placement planner](design/placement-planner.md)
 - [Distributing and following the placement map](design/placement-protocol.md)
 - [Bugs planted by someone who wrote neither the code nor its tests](design/planted-bugs.md)
+- [A proxy on the agents' host](design/proxy.md)
 - [Tokens that may change only some refs](design/push-refs.md)
 - [Push stamps: an exact identity for a push that could be repeated](design/push-stamps.md)
 - [The Python client is generated from the OpenAPI file and from its asynchronous half](design/python-client.md)
