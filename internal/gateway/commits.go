@@ -62,7 +62,7 @@ func (s *Server) pushCommit(c *call, record *model.Repository, input *api.Commit
 	case update.Old.IsZero():
 		return commit, s.newLostRaceError(c, request.Target, update.Name, "already exists: set expected_parent to its commit id, without create_branch or orphan")
 	}
-	return commit, s.newLostRaceError(c, request.Target, update.Name, fmt.Sprintf("is not at expected_parent %s; a new branch needs create_branch", update.Old))
+	return commit, s.newLostRaceError(c, request.Target, update.Name, fmt.Sprintf("is not at expected_parent %s; set land to apply the changes to its tip, or create_branch for a new branch", update.Old))
 }
 
 // landCommit returns the commit as it has landed.

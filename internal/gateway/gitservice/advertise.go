@@ -12,7 +12,9 @@ import (
 
 // AdvertiseFetch sends the capabilities of protocol version 2, or the refs and capabilities of version 0.
 func (c *Call) AdvertiseFetch(ctx context.Context, protocolVersion int, output Output) error {
-	advertisement, err := c.Backend.Advertise(ctx, c.Target, nil, protocolVersion)
+	advertisement, err := readInTurn(ctx, c, false, false, func(target shardapi.Target) (*shardapi.Advertisement, error) {
+		return c.Backend.Advertise(ctx, target, nil, protocolVersion)
+	})
 	if err != nil {
 		return err
 	}
@@ -34,7 +36,9 @@ func (c *Call) AdvertiseFetch(ctx context.Context, protocolVersion int, output O
 
 // ReadPushAdvertisement precedes AdvertisePush. Between them an adapter chooses the capabilities, or redirects the client.
 func (c *Call) ReadPushAdvertisement(ctx context.Context, client *shardapi.PushClient) (*shardapi.Advertisement, error) {
-	return c.Backend.Advertise(ctx, c.Target, client, 0)
+	return readInTurn(ctx, c, true, false, func(target shardapi.Target) (*shardapi.Advertisement, error) {
+		return c.Backend.Advertise(ctx, target, client, 0)
+	})
 }
 
 // AdvertisePush sends a result of ReadPushAdvertisement, without the refs that the token may not write.

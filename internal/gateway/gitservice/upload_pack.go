@@ -28,8 +28,10 @@ func (c *Call) UploadPack(ctx context.Context, client FetchClient, input Input, 
 	var unsent *actorapi.FetchResponse
 	body, err := e.readFetchRequest(ctx, input)
 	if err == nil {
-		unsent, err = e.answerFetch(ctx, shardapi.FetchCall{
-			Target: e.Target, ProtocolV2: client.ProtocolVersion == 2, Body: body, DefersLongList: true, IsFromGit: client.IsGit,
+		unsent, err = readInTurn(ctx, c, false, client.IsGit, func(target shardapi.Target) (*actorapi.FetchResponse, error) {
+			return e.answerFetch(ctx, shardapi.FetchCall{
+				Target: target, ProtocolV2: client.ProtocolVersion == 2, Body: body, DefersLongList: true, IsFromGit: client.IsGit,
+			})
 		})
 	}
 	if unsent != nil && unsent.IsListDeferred {

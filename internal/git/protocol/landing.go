@@ -81,6 +81,20 @@ func appendLandingMessages(buffer []byte, request *PushRequest, result *model.Pu
 	return buffer
 }
 
+// appendLandingHint tells a client that has lost a race for a branch how to avoid the race.
+func appendLandingHint(buffer []byte, request *PushRequest, result *model.PushResult) []byte {
+	index := slices.Index(result.Rejections, StaleReason)
+	if index < 0 || request.Updates[index].New.IsZero() {
+		return buffer
+	}
+	branch, isBranch := strings.CutPrefix(request.Updates[index].Name, BranchPrefix)
+	if !isBranch {
+		return buffer
+	}
+	message := fmt.Appendf(nil, "Another push has moved the branch. To let the server merge your commits, land them: push to %.1000s\n", LandingPrefix+branch)
+	return pktline.AppendBand(buffer, pktline.ProgressBand, message)
+}
+
 // appendLandingOptions appends the report-status-v2 lines of the accepted update at index, if that is a landing.
 // It does not name the branch, because Git would then move its tracking ref to a commit that it does not have.
 func appendLandingOptions(buffer []byte, landings []model.Landing, index int) []byte {

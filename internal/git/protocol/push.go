@@ -179,7 +179,7 @@ func AppendPushReport(buffer []byte, request *PushRequest, result *model.PushRes
 		buffer = pktline.AppendBand(buffer, pktline.ProgressBand, []byte(result.UnpackError+"\n"))
 		result = &model.PushResult{UnpackError: reason}
 	}
-	buffer = appendLandingMessages(buffer, request, result)
+	buffer = appendLandingHint(appendLandingMessages(buffer, request, result), request, result)
 	var scratch [256]byte
 	report := appendStatusLines(scratch[:0], request, result)
 	return pktline.AppendFlush(pktline.AppendBand(buffer, pktline.DataBand, report))

@@ -34,6 +34,8 @@ type Backend interface {
 	Advertise(ctx context.Context, target Target, pushClient *PushClient, protocolVersion int) (*Advertisement, error)
 	// Fetch answers a git-upload-pack request. It sets call.TermReport itself.
 	Fetch(ctx context.Context, call FetchCall) (*actorapi.FetchResponse, error)
+	// WaitForTurn follows a read that has failed with ErrQueued.
+	WaitForTurn(ctx context.Context, call TurnCall)
 	Push(ctx context.Context, request *PushRequest) (*model.PushResult, error)
 	// ResolvePush returns the encoded model.PushResult of an attempt from an AttemptSource, or ensures that it is never applied.
 	ResolvePush(ctx context.Context, target Target, attempt model.Attempt) (result []byte, isApplied bool, err error)

@@ -30,6 +30,8 @@ type Target struct {
 	// IsAuxiliary leaves the call out of the repository's request rate. It is set for monitoring, and
 	// for all but one of the calls that serve a client's request.
 	IsAuxiliary bool `msg:"x,omitempty"`
+	// AcceptsWait lets a listing of refs fail with ErrQueued.
+	AcceptsWait bool `msg:"w,omitempty"`
 	// Audit, from cluster version 5, is stored by the log entry in which the call makes its change.
 	Audit *model.AuditRecord `msg:"a,omitempty"`
 }

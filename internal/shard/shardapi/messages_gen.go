@@ -5255,8 +5255,8 @@ func (z *RevokeCall) Msgsize() (s int) {
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.TokenFamily.IsZero() {
 		zb0001Len--
@@ -5278,9 +5278,13 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Audit == nil {
+	if z.AcceptsWait == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5349,6 +5353,11 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.IsAuxiliary)
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "w"
+			o = append(o, 0xa1, 0x77)
+			o = msgp.AppendBool(o, z.AcceptsWait)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			if z.Audit == nil {
@@ -5448,6 +5457,12 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsAuxiliary")
 				return
 			}
+		case "w":
+			z.AcceptsWait, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AcceptsWait")
+				return
+			}
 		case "a":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -5485,7 +5500,7 @@ func (z *Target) Msgsize() (s int) {
 	} else {
 		s += z.TokenRepository.Msgsize()
 	}
-	s += 2 + msgp.BoolSize + 2
+	s += 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
 	if z.Audit == nil {
 		s += msgp.NilSize
 	} else {
@@ -5713,6 +5728,89 @@ func (z *Traffic) Msgsize() (s int) {
 	for za0002 := range z.HotRepositories {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.HotRepositories[za0002].Name) + 18 + msgp.Float64Size
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TurnCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Name"
+	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "TokenID"
+	o = append(o, 0xa7, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x49, 0x44)
+	o, err = z.TokenID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TokenID")
+		return
+	}
+	// string "IsPush"
+	o = append(o, 0xa6, 0x49, 0x73, 0x50, 0x75, 0x73, 0x68)
+	o = msgp.AppendBool(o, z.IsPush)
+	// string "Timeout"
+	o = append(o, 0xa7, 0x54, 0x69, 0x6d, 0x65, 0x6f, 0x75, 0x74)
+	o = msgp.AppendDuration(o, z.Timeout)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TurnCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "TokenID":
+			bts, err = z.TokenID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenID")
+				return
+			}
+		case "IsPush":
+			z.IsPush, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPush")
+				return
+			}
+		case "Timeout":
+			z.Timeout, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Timeout")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TurnCall) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + z.TokenID.Msgsize() + 7 + msgp.BoolSize + 8 + msgp.DurationSize
 	return
 }
 

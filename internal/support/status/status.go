@@ -35,6 +35,8 @@ const (
 	NotLeader Code = "not_leader"
 	// AttemptExpired asks the caller for a new attempt based on Error.Index.
 	AttemptExpired Code = "attempt_expired"
+	// Queued asks a gateway to wait for the turn of its client, and then to repeat the read.
+	Queued Code = "queued"
 	// NeedsExclusive asks the worker pool to repeat the call in an exclusive worker.
 	NeedsExclusive Code = "needs_exclusive"
 	// ActorTooLarge and LineageTooLarge are NeedsExclusive for every call of the repository,

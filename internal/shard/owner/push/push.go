@@ -45,6 +45,7 @@ func (l Leader) CommitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 	write := &QueuedWrite{Call: call}
 	response, err := l.submitPush(ctx, repository, write)
 	if err == nil {
+		l.recordRaceOutcome(request, response)
 		l.service.read.Bind(l.Leader).RecordLandedSources(ctx, repository.State.ID, call, response)
 	}
 	return l.FinishPush(ctx, write, response, err)

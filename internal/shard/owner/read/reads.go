@@ -53,6 +53,11 @@ func (l Leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 			return nil, err
 		}
 	}
+	if !call.NeedsRunData { // Such a call repeats another one.
+		if err := l.checkTurn(&call.Target, call.ForPush); err != nil {
+			return nil, err
+		}
+	}
 	refs, err := l.listAdvertisedRefs(ctx, state, call)
 	if err != nil {
 		return nil, err
@@ -64,6 +69,9 @@ func (l Leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 			return nil, err
 		}
 		err = l.service.StampAdvertisement(ctx, l.Leader, state.ID, call, response)
+		if err == nil && !call.NeedsRunData && !response.Advertisement.NeedsStamp {
+			l.service.Races.RecordAdvertisement(call.Target.Name, call.Target.TokenID)
+		}
 	}
 	return response, err
 }
@@ -133,6 +141,9 @@ func (l Leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 	}
 	request := &actorapi.FetchRequest{Repo: l.GetCurrentState(repository), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack, IsFromGit: call.IsFromGit}
 	if call.ProtocolV2 && uploadpack.IsListRefsRequest(call.Body) {
+		if err := l.checkTurn(&call.Target, false); err != nil {
+			return nil, err
+		}
 		return l.serveListRefs(ctx, request)
 	}
 	request.ResumedVersion = call.ResumedVersion

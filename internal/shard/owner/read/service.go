@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/owner/kernel"
+	"gitfleet/internal/shard/racequeue"
 	"gitfleet/internal/shard/shardapi"
 )
 
@@ -18,6 +19,7 @@ type Service struct {
 	// StampAdvertisement completes the advertisement for a push. It is push.Service.StampAdvertisement.
 	StampAdvertisement func(ctx context.Context, l kernel.Leader, id model.RepoID, call *shardapi.AdvertiseCall, response *shardapi.AdvertiseResponse) error
 	RecentPushes       *recentPushCache
+	Races              racequeue.Table
 	refs               *refCache
 	tipProposals       singleflight.Group
 }
@@ -41,6 +43,7 @@ func NewService(node *kernel.Node) *Service {
 // RegisterMethods serves the calls of the feature.
 func (s *Service) RegisterMethods() {
 	kernel.Handle(s.Feature, shardapi.GetPlacement, Leader.getPlacement)
+	kernel.Handle(s.Feature, shardapi.WaitForTurn, Leader.waitForTurn)
 	kernel.HandleInline(s.Feature, shardapi.Advertise, Leader.advertiseRefs)
 	kernel.HandleInline(s.Feature, shardapi.Fetch, Leader.planFetch)
 	s.Config.Network.HandleHTTP("POST "+shardapi.ContentPath, transport.StreamHandler(s.serveContent))

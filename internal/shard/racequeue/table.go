@@ -1,0 +1,224 @@
+// Package racequeue turns a race for a branch into a queue.
+//
+// Writers that race all read the same tip, and all but one then lose. So the owner answers the ref listings of the
+// losers in turn, each after the previous writer's push. That only delays reads. It decides no push and stores
+// nothing, so a new owner starts without it. See journal/design/race-queue.md.
+package racequeue
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+)
+
+const (
+	// A race ends after raceTimeout without a rejection or a wait. A lost attempt counts for as long.
+	raceTimeout = 10 * time.Second
+	// A former loser that has won stays in the race only if it lists the refs again within winnerTimeout.
+	winnerTimeout = time.Second
+	// maxWriterCount and maxBranchCount bound the memory of one repository. Further writers do not wait.
+	maxWriterCount, maxBranchCount = 8192, 64
+)
+
+// Table holds the races of the repositories of one owner. The zero value is empty, and a repository without a race costs one lookup.
+type Table struct {
+	repositories sync.Map // name -> *repository
+}
+
+// repository exists from the first push that was rejected as stale until its last race has ended.
+type repository struct {
+	mutex sync.Mutex
+	// queues has the contended branches. latest is the one with the last rejection.
+	queues  map[string]*queue
+	latest  string
+	writers map[model.TokenID]*writer
+}
+
+// writer describes the clients of one token.
+//
+// Git compares the advertisement with its tracking ref, and sends no push if the branch has moved. So most losses
+// are advertisements that a listing follows instead of a push. Each attempt is followed by at most one wait, which
+// bounds the delay of readers that share the token.
+type writer struct {
+	// attemptCount is the number of push advertisements without a push, plus that of the pushes to branch, minus that of the waits.
+	attemptCount int
+	expiresAt    time.Time
+	hasLost      bool
+	// branch is the last contended branch that the token has pushed to, or "".
+	branch string
+}
+
+// lockRepository returns nil if name has no race.
+func (t *Table) lockRepository(name string) *repository {
+	value, found := t.repositories.Load(name)
+	if !found {
+		return nil
+	}
+	r := value.(*repository)
+	r.mutex.Lock()
+	return r
+}
+
+// removeExpired runs every raceTimeout while r exists.
+func (t *Table) removeExpired(name string, r *repository) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for token := range r.writers {
+		r.findWriter(token)
+	}
+	for branch := range r.queues {
+		r.findQueue(branch)
+	}
+	if len(r.queues) == 0 {
+		t.repositories.Delete(name)
+	} else {
+		time.AfterFunc(raceTimeout, func() { t.removeExpired(name, r) })
+	}
+}
+
+// findQueue removes the queue of a race that has ended.
+func (r *repository) findQueue(branch string) *queue {
+	q := r.queues[branch]
+	if q != nil && len(q.waiters) == 0 && time.Since(q.contendedAt) >= raceTimeout {
+		delete(r.queues, branch)
+		return nil
+	}
+	return q
+}
+
+// findWriter removes an expired writer.
+func (r *repository) findWriter(token model.TokenID) *writer {
+	w := r.writers[token]
+	if w != nil && time.Until(w.expiresAt) <= 0 {
+		delete(r.writers, token)
+		return nil
+	}
+	return w
+}
+
+// getWriter returns a writer that is not recorded if there are too many.
+func (r *repository) getWriter(token model.TokenID) *writer {
+	w := r.findWriter(token)
+	if w == nil {
+		if w = new(writer); len(r.writers) < maxWriterCount {
+			r.writers[token] = w
+		}
+	}
+	return w
+}
+
+// findRace returns the queue of the branch for which w probably races, or nil.
+func (r *repository) findRace(w *writer) *queue {
+	if q := r.findQueue(w.branch); q != nil {
+		return q
+	}
+	return r.findQueue(r.latest)
+}
+
+// RecordAdvertisement follows a push advertisement for token.
+func (t *Table) RecordAdvertisement(name string, token model.TokenID) {
+	if r := t.lockRepository(name); r != nil {
+		defer r.mutex.Unlock()
+		w := r.getWriter(token)
+		w.attemptCount, w.expiresAt = w.attemptCount+1, time.Now().Add(raceTimeout)
+	}
+}
+
+// RecordPush follows the decision of a push. rejections is model.PushResult.Rejections. isFromGit is set if the push followed an advertisement.
+func (t *Table) RecordPush(name string, token model.TokenID, isFromGit bool, updates []model.RefUpdate, rejections []string) {
+	staleIndex := slices.Index(rejections, protocol.StaleReason)
+	hasLost := isFromGit && staleIndex >= 0
+	if hasLost {
+		t.addRepository(name)
+	}
+	r := t.lockRepository(name)
+	if r == nil {
+		return
+	}
+	defer r.mutex.Unlock()
+	var wonBranch string
+	for index, update := range updates {
+		branch := update.Name
+		if protocol.IsLanding(update) {
+			branch = protocol.ResolveLandingBranch(update, "")
+		}
+		if q := r.findQueue(branch); q != nil && (rejections == nil || rejections[index] == "") {
+			q.recordMove()
+			wonBranch = update.Name
+		}
+	}
+	switch w := r.findWriter(token); {
+	case hasLost:
+		r.recordLoss(r.getWriter(token), updates[staleIndex].Name)
+	case w == nil || !isFromGit:
+	case w.hasLost && r.queues[wonBranch] != nil:
+		w.branch, w.expiresAt = wonBranch, time.Now().Add(winnerTimeout)
+	default:
+		w.attemptCount = max(w.attemptCount-1, 0)
+	}
+}
+
+func (t *Table) addRepository(name string) {
+	r := &repository{queues: map[string]*queue{}, writers: map[model.TokenID]*writer{}}
+	if _, exists := t.repositories.LoadOrStore(name, r); !exists {
+		time.AfterFunc(raceTimeout, func() { t.removeExpired(name, r) })
+	}
+}
+
+func (r *repository) recordLoss(w *writer, branch string) {
+	q := r.findQueue(branch)
+	if q == nil {
+		if len(r.queues) == maxBranchCount {
+			return
+		}
+		q = newQueue(&r.mutex)
+		r.queues[branch] = q
+	}
+	q.contendedAt, r.latest = time.Now(), branch
+	// The advertisement may have preceded the race.
+	*w = writer{attemptCount: max(w.attemptCount, 1), expiresAt: time.Now().Add(raceTimeout), hasLost: true, branch: branch}
+}
+
+// MustWait precedes a listing of the refs for a fetch or, with isPush, an advertisement for a push.
+// If it returns true, the caller refuses the request, which is repeated after Wait.
+func (t *Table) MustWait(name string, token model.TokenID, isPush bool) bool {
+	r := t.lockRepository(name)
+	if r == nil {
+		return false
+	}
+	defer r.mutex.Unlock()
+	w := r.findWriter(token)
+	if w == nil || w.attemptCount == 0 {
+		return false
+	}
+	q := r.findRace(w)
+	// A winner that pushes again without a fetch would overtake every writer that has to rebase first.
+	if q == nil || isPush && (!w.hasLost || !q.hasTurn() || q.holder == token) {
+		return false
+	}
+	w.attemptCount, w.hasLost, w.expiresAt = w.attemptCount-1, true, time.Now().Add(MaxWait+raceTimeout)
+	if !q.hasTurn() {
+		q.beginTurn(token)
+		return false
+	}
+	return true
+}
+
+// Wait returns when it is the turn of token, after timeout or MaxWait, or when ctx ends. With isPush it takes no turn, and
+// returns at the end of the current one.
+func (t *Table) Wait(ctx context.Context, name string, token model.TokenID, isPush bool, timeout time.Duration) {
+	r := t.lockRepository(name)
+	if r == nil {
+		return
+	}
+	defer r.mutex.Unlock()
+	if w := r.findWriter(token); w != nil {
+		if q := r.findRace(w); q != nil {
+			q.waitForTurn(ctx, token, isPush, min(timeout, MaxWait))
+		}
+	}
+}
