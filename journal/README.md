@@ -88,6 +88,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Tokens that may change only some refs](design/push-refs.md)
 - [Push stamps: an exact identity for a push that could be repeated](design/push-stamps.md)
 - [The Python client is generated from the OpenAPI file and from its asynchronous half](design/python-client.md)
+- [A queue for writers that race on one branch](design/race-queue.md)
 - [Batching syncs and Raft messages](design/raft-batching.md)
 - [Many Raft groups on one node](design/raft-groups.md)
 - [The shared Raft log](design/raft-log.md)
