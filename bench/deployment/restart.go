@@ -74,11 +74,16 @@ type DatabaseFile struct {
 	ModificationTime int64
 }
 
+// ListDatabasePaths returns the path of each repository's database.
+func (n *Node) ListDatabasePaths() []string {
+	paths, _ := filepath.Glob(filepath.Join(n.DataDirectory, "repos", "*", "*.db")) // The pattern is valid.
+	return paths
+}
+
 // ListDatabaseFiles omits the files that are removed during the call.
 func (n *Node) ListDatabaseFiles() map[DatabaseFile]bool {
 	files := map[DatabaseFile]bool{}
-	paths, _ := filepath.Glob(filepath.Join(n.DataDirectory, "repos", "*", "*.db")) // The pattern is valid.
-	for _, path := range paths {
+	for _, path := range n.ListDatabasePaths() {
 		if info, err := os.Stat(path); err == nil {
 			files[DatabaseFile{info.Name(), info.ModTime().UnixNano()}] = true
 		}

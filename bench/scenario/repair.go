@@ -20,8 +20,10 @@ import (
 const (
 	// One of changedForkInterval forks gets a push while the node is away.
 	changedForkInterval = 100
-	statusPollInterval  = 500 * time.Millisecond
-	readyPollInterval   = 20 * time.Millisecond
+	// repairParentCount spreads the pins of the forks over shards.
+	repairParentCount  = 16
+	statusPollInterval = 500 * time.Millisecond
+	readyPollInterval  = 20 * time.Millisecond
 )
 
 // Repair fills a local cluster with written forks, and runs sessions at half of their saturation while its last node
@@ -81,12 +83,16 @@ func (s *Repair) Execute(ctx context.Context, run *Run) error {
 func (r *repairRun) createForks(ctx context.Context) error {
 	start := time.Now()
 	r.baseline, r.changedRefs = workload.NewBaseline(r.run.Seed, r.Shape), make([]ownedRef, (r.ForkCount+changedForkInterval-1)/changedForkInterval)
-	parent, err := r.run.createBaseline(ctx, r.run.formatName("parent"), r.baseline)
+	formatParentName := func(index int) string { return r.run.formatName("parent-%d", index%repairParentCount) }
+	err := runTasks(ctx, repairParentCount, repairParentCount, func(ctx context.Context, index int) error {
+		_, err := r.run.createBaseline(ctx, formatParentName(index), r.baseline)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	err = runTasks(ctx, r.ForkCount, r.ClientCount, func(ctx context.Context, index int) error {
-		fork, err := r.run.forkWithRetries(ctx, parent.name, r.run.formatName("fork-%d", index))
+		fork, err := r.run.forkWithRetries(ctx, formatParentName(index), r.run.formatName("fork-%d", index))
 		if err != nil {
 			return err
 		}
@@ -102,7 +108,7 @@ func (r *repairRun) createForks(ctx context.Context) error {
 	return r.waitForCluster(ctx, func(cluster *api.Cluster) bool {
 		databaseCount := 0
 		for _, node := range r.run.Deployment.Nodes {
-			databaseCount += len(node.ListDatabaseFiles())
+			databaseCount += len(node.ListDatabasePaths())
 		}
 		return databaseCount >= cluster.ReplicationFactor*r.ForkCount
 	})
@@ -211,7 +217,7 @@ func (r *repairRun) measureRepair(ctx context.Context) error {
 	if err := r.killVictim(ctx); err != nil {
 		return err
 	}
-	replicaCount := len(r.victim.ListDatabaseFiles())
+	replicaCount := len(r.victim.ListDatabasePaths())
 	// The survivors checkpoint these pushes during a grace period of the default length.
 	err := runTasks(ctx, len(r.changedRefs), maxSetupClients, func(ctx context.Context, index int) error {
 		return r.pushNewCommit(ctx, &r.changedRefs[index], r.ForkCount+index)

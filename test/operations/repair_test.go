@@ -164,3 +164,24 @@ func TestReturningNode_keepsItsIntactFilesAndRemovesPurgedOnes(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRestartedNode_servesBeforeItsScanAndIsNoCopy(t *testing.T) {
+	r := startRepairCluster(t, 3, 1, "1h")
+	node := r.Nodes[2]
+	node.Kill()
+	waitUntilDemoted(r.Cluster, node)
+	damageDatabases(t, r.listDatabases(node))
+	holdPath := getFailpointPath(node, failpoint.DatabaseScan)
+	require.NoError(t, os.WriteFile(holdPath, nil, 0o600))
+	node.Start()
+	node.WaitUntilReady()
+	status := r.WaitForStatus(func(status *api.Cluster) bool { return status.LeaderlessShards+status.UnknownShards == 0 })
+	index := slices.IndexFunc(status.UnhealthyShards, func(shard api.UnhealthyShard) bool { return shard.Shard == 1 })
+	require.GreaterOrEqual(t, index, 0)
+	require.NotContains(t, status.UnhealthyShards[index].FullReplicas, node.ID)
+	r.data.verifyClones(node.Client)
+
+	require.NoError(t, os.Remove(holdPath))
+	r.WaitUntilHealthy()
+	r.requireIntactDatabases(node)
+}

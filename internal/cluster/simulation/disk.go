@@ -20,9 +20,13 @@ type disk struct {
 	records                              []logRecord
 	startOffset, syncedOffset, endOffset uint64
 	checkpoints                          map[model.ShardID]checkpoint
+	// bases has the databases of destroyed replicas.
+	bases map[model.ShardID]map[model.RepoID][]uint64
 }
 
-func newDisk() *disk { return &disk{checkpoints: map[model.ShardID]checkpoint{}} }
+func newDisk() *disk {
+	return &disk{checkpoints: map[model.ShardID]checkpoint{}, bases: map[model.ShardID]map[model.RepoID][]uint64{}}
+}
 
 func (d *disk) Append(header, data []byte) wal.Location {
 	location := wal.Location{Offset: d.endOffset, Size: uint32(len(header) + len(data))}
@@ -68,7 +72,7 @@ func (d *disk) loseRecordsFrom(offset uint64) {
 
 func (d *disk) copyImage() *disk {
 	image := *d
-	image.records, image.checkpoints = slices.Clone(d.records), maps.Clone(d.checkpoints)
+	image.records, image.checkpoints, image.bases = slices.Clone(d.records), maps.Clone(d.checkpoints), maps.Clone(d.bases)
 	image.loseRecordsFrom(image.syncedOffset)
 	return &image
 }

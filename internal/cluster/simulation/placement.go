@@ -27,6 +27,7 @@ func (s *simulation) startCluster(nodeCount int, meanSyncLatency time.Duration) 
 		records, s.nodes, s.nodesByID[n.id] = append(records, record), append(s.nodes, n), n
 	}
 	s.placement = plan.NewMap("simulation", records, dataShardCount)
+	s.placement.ClusterVersion = model.SupportedClusterVersion
 	for _, n := range s.nodes {
 		n.placement = s.placement
 		s.startProcess(n)
@@ -148,6 +149,7 @@ func (r *replica) destroyAfterSync(offset uint64) {
 			return
 		}
 		r.recordEvent("destroy", r.node, "shard", r.shard)
+		r.keepBase()
 		delete(r.node.disk.checkpoints, r.shard)
 		r.replicas[r.shard] = nil
 		r.core.ForgetReplica(r.shard)

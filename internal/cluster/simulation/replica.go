@@ -212,7 +212,7 @@ func (r *replica) StartInstall() {
 			return
 		}
 		r.recordEvent("snapshot", r.node, "shard", r.shard, "index", r.fetched.position.Index)
-		r.node.disk.checkpoints[r.shard] = r.fetched
+		r.node.disk.checkpoints[r.shard] = r.reuseBase(r.fetched)
 		r.loadCheckpoint(r.fetched)
 		r.scheduleFault()
 		r.scheduleWork(10*time.Millisecond, func() { r.raft.ReportInstall(nil) })

@@ -41,6 +41,7 @@ const (
 	ExemptRemovedVoter      Bug = "exempt_removed_voter"
 	StopBeforeDemotion      Bug = "stop_before_demotion"
 	NeverRelay              Bug = "never_relay"
+	TrustBaseOfEqualLength  Bug = "trust_base_of_equal_length"
 	// StartDeadlinesFromOwnClock needs Options.StepsClock.
 	StartDeadlinesFromOwnClock Bug = "start_deadlines_from_own_clock"
 )

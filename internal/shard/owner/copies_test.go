@@ -27,6 +27,7 @@ func TestMembership_changesOnlyIfEveryVoterIsACopy(t *testing.T) {
 		"missing a pack": {AppliedIndex: math.MaxUint64},
 		"out of space":   {AppliedIndex: math.MaxUint64, IsDiskFull: true},
 		"behind the log": {AppliedIndex: 1, Complete: true},
+		"unverified":     {AppliedIndex: math.MaxUint64, IsUnverified: true},
 		"unreachable":    nil,
 	} {
 		t.Run("follower is "+name, func(t *testing.T) {
@@ -41,12 +42,12 @@ func TestMembership_changesOnlyIfEveryVoterIsACopy(t *testing.T) {
 			})
 			n.takeLeadership(follower)
 			waitUntil(t, func() bool { return n.Config.Replicas.IsComplete(1) })
-			for _, check := range []func() error{
-				func() error { return n.GuardMembership(t.Context(), 1, c.voters[0], func() error { return nil }) },
-				func() error { return n.CheckPromotion(t.Context(), 1, 2) },
-				func() error { return n.CheckRedundant(t.Context(), 1, 3) },
+			for operation, check := range map[string]func() error{
+				"replacement": func() error { return n.GuardMembership(t.Context(), 1, c.voters[0], func() error { return nil }) },
+				"promotion":   func() error { return n.CheckPromotion(t.Context(), 1, 2) },
+				"destruction": func() error { return n.CheckRedundant(t.Context(), 1, 3) },
 			} {
-				if name == "a copy" {
+				if name == "a copy" || name == "unverified" && operation == "promotion" {
 					waitUntil(t, func() bool { return check() == nil })
 				} else {
 					require.Error(t, check())

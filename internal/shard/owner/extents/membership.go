@@ -44,8 +44,8 @@ func (s *Service) GuardMembership(ctx context.Context, shard model.ShardID, resu
 	return change()
 }
 
-// CheckPromotion succeeds if learner may become the voter that shard lacks: it is a copy, or has
-// every extent that it can obtain. In that case its vote protects the log, but it replaces no replica.
+// CheckPromotion succeeds if learner may become the voter that shard lacks: it is a copy, is unverified, or has
+// every extent that it can obtain. In the last two cases its vote protects the log, but it replaces no replica.
 func (s *Service) CheckPromotion(ctx context.Context, shard model.ShardID, learner model.NodeID) error {
 	l, err := s.GetShardLeader(shard)
 	if err != nil {
@@ -56,7 +56,7 @@ func (s *Service) CheckPromotion(ctx context.Context, shard model.ShardID, learn
 		return err
 	}
 	reports, err := l.waitForExtents(ctx, []model.NodeID{learner}, appliedIndex)
-	if err == nil && !reports[0].Complete && !reports[0].IsStalled {
+	if err == nil && !reports[0].Complete && !reports[0].IsStalled && !reports[0].IsUnverified {
 		return status.Errorf(status.Unavailable, "node %s is still copying the packs of shard %d", s.Config.Directory.GetNodeName(learner), shard)
 	}
 	return err
