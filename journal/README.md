@@ -120,6 +120,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Tokens](design/tokens.md)
 - [Transport between nodes and workers](design/transport.md)
 - [Work that the limiter charged too late or not at all](design/uncharged-work.md)
+- [Serving before the scan of the databases](design/unverified-replicas.md)
 - [Rolling upgrades only from the previous release](design/upgrade-policy.md)
 - [Delta cycles and the protocol version](design/valid-packs.md)
 - [Old extent files are verified against their records, and old tokens end with their cluster](design/verifying-old-extent-files.md)
