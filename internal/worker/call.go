@@ -130,6 +130,9 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 		chosen.key, chosen.queue, chosen.isLong = request.Repo.GetFamilyKey(), p.queues.write, request.IsMajor
 		if methodID == actorapi.Ingest.GetID() {
 			chosen.queue, chosen.isExclusive = p.queues.upload, true
+			if len(request.Batch) > 0 { // The next batch follows at once, and a new worker would map and verify every index.
+				chosen.affinity = affinity{key: chosen.key.Repository, isMoved: true}
+			}
 		} else {
 			chosen.isMaintenance, chosen.isBackground = true, request.IsMajor
 		}

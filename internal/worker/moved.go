@@ -33,7 +33,7 @@ func (p *Pool) chooseAffinity(chosen *route) {
 	}
 	if moved, found := p.moved.GetIfPresent(chosen.repo); found {
 		chosen.affinity, chosen.isExclusive = moved, true
-	} else {
+	} else if chosen.affinity.key == 0 {
 		chosen.affinity.key = chosen.key.Family
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/singleflight"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
@@ -21,6 +22,9 @@ var getRefRunCache = sync.OnceValue(func() *otter.Cache[model.RefRunHash, string
 	})
 })
 
+// refRunLoads lets the concurrent advertisements of a repository share the transfer of a new run.
+var refRunLoads singleflight.Group
+
 // advertiseWithRuns returns a response of send in which every ref run has its Data. The first
 // response only names the large runs. If one is not cached, a second response replaces it.
 func advertiseWithRuns(call shardapi.AdvertiseCall, send func(shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error)) (*shardapi.AdvertiseResponse, error) {
@@ -29,24 +33,46 @@ func advertiseWithRuns(call shardapi.AdvertiseCall, send func(shardapi.Advertise
 	if err != nil || !response.Advertisement.Refs.Omitted {
 		return response, err
 	}
-	known, lacksRun := map[model.RefRunHash]string{}, false
+	known, missing := findCachedRuns(response)
+	resend := func() {
+		call.NeedsRunData, call.KnownRuns = true, slices.Collect(maps.Keys(known))
+		if response, err = send(call); err == nil {
+			fillRuns(response, known)
+		}
+	}
+	if missing != nil {
+		_, _, _ = refRunLoads.Do(call.Target.Name+string(missing[:]), func() (any, error) { resend(); return nil, nil })
+		if call.NeedsRunData {
+			return response, err
+		}
+		known, missing = findCachedRuns(response)
+	}
+	if missing != nil {
+		resend()
+	} else {
+		fillRuns(response, known)
+	}
+	return response, err
+}
+
+// findCachedRuns looks up the runs that response only names. missing is one that is not cached, or nil.
+func findCachedRuns(response *shardapi.AdvertiseResponse) (known map[model.RefRunHash]string, missing *model.RefRunHash) {
+	known = map[model.RefRunHash]string{}
 	for _, run := range response.Advertisement.Refs.Runs {
 		if run.Data != "" {
 			continue
 		}
-		data, isCached := getRefRunCache().GetIfPresent(run.Hash)
-		if isCached {
+		if data, isCached := getRefRunCache().GetIfPresent(run.Hash); isCached {
 			known[run.Hash] = data
 		} else {
-			lacksRun = true
+			missing = new(run.Hash)
 		}
 	}
-	if lacksRun {
-		call.NeedsRunData, call.KnownRuns = true, slices.Collect(maps.Keys(known))
-		if response, err = send(call); err != nil {
-			return nil, err
-		}
-	}
+	return known, missing
+}
+
+// fillRuns gives the runs of response their Data from known, and caches the large ones that have theirs.
+func fillRuns(response *shardapi.AdvertiseResponse, known map[model.RefRunHash]string) {
 	runs := slices.Clone(response.Advertisement.Refs.Runs) // An owner in this process has cached the original.
 	for index, run := range runs {
 		if run.Data == "" {
@@ -56,5 +82,4 @@ func advertiseWithRuns(call shardapi.AdvertiseCall, send func(shardapi.Advertise
 		}
 	}
 	response.Advertisement.Refs.Runs = runs
-	return response, nil
 }

@@ -29,6 +29,7 @@ const maxBatchDepth = 8
 
 // ingestBatch writes the batch pack of request.Batch.
 func (h *Host) ingestBatch(ctx context.Context, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {
+	h.AdvanceOvertakenState(ctx, &request.Repo)
 	d, committed, err := h.beginBatch(ctx, &request.Repo, request.ClusterVersion)
 	if err != nil {
 		return nil, err

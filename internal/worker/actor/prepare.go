@@ -132,8 +132,11 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		response.Event = d.encodeFeedEvent()
 		requestCompactions(response, result.own)
 	}
+	hasCollected := request.Repo.Collected.End > 0 || d.change.Collection != nil
 	if result.refs.Len() <= actorapi.MaxCachedRefs {
-		response.Refs = result.listRefs(d.state.DefaultBranch, request.Repo.Collected.End > 0 || d.change.Collection != nil)
+		response.Refs = result.listRefs(d.state.DefaultBranch, hasCollected)
+	} else if len(request.Mutations) > 1 { // Otherwise all of these writers would ask for the list at once.
+		response.Refs = result.listRuns(d.state.DefaultBranch, hasCollected, func(model.RefRunHash) bool { return false })
 	}
 	return response, nil
 }

@@ -29,10 +29,9 @@ func (h *Host) ListRefs(ctx context.Context, request *actorapi.ListRefsRequest) 
 	}
 	totals := committed.refs.GetTotals()
 	if request.Limit > 0 && totals.RefCount > request.Limit {
-		runs := committed.refs.ExportRuns(func(hash model.RefRunHash) bool {
+		list := committed.listRuns(request.Repo.DefaultBranch, request.Repo.Collected.End > 0, func(hash model.RefRunHash) bool {
 			return request.NeedsRunData && !slices.Contains(request.KnownRuns, hash)
 		})
-		list := &model.RefList{Omitted: true, Runs: runs, Haves: committed.listHaves(request.Repo.DefaultBranch, request.Repo.Collected.End > 0)}
 		return list, budget.FromContext(ctx).Charge(int64(list.Msgsize()))
 	}
 	if err := budget.FromContext(ctx).Charge(int64(totals.RefCount*listedRefBytes + 2*totals.RefNameBytes)); err != nil {
@@ -43,6 +42,11 @@ func (h *Host) ListRefs(ctx context.Context, request *actorapi.ListRefsRequest) 
 
 func (v *version) listRefs(defaultBranch string, hasCollected bool) *model.RefList {
 	return &model.RefList{Refs: slices.AppendSeq(make([]model.Ref, 0, v.refs.Len()), v.refs.Iterate("")), Haves: v.listHaves(defaultBranch, hasCollected)}
+}
+
+// listRuns is listRefs for a long list. needsData selects the large runs that have their Data.
+func (v *version) listRuns(defaultBranch string, hasCollected bool, needsData func(model.RefRunHash) bool) *model.RefList {
+	return &model.RefList{Omitted: true, Runs: v.refs.ExportRuns(needsData), Haves: v.listHaves(defaultBranch, hasCollected)}
 }
 
 // listHaves takes whether a collection has ever removed objects of the repository.

@@ -139,7 +139,7 @@ type PrepareResponse struct {
 	Event []byte `msg:",omitempty"`
 	// RowMutations has, for each row extent of Effect, the index of the mutation whose pack that is.
 	RowMutations []int
-	// Refs is the ref list after Effect, or nil if it exceeds MaxCachedRefs.
+	// Refs is the ref list after Effect, or nil if it exceeds MaxCachedRefs and there is only one mutation.
 	Refs *model.RefList
 	// CommitDiffs describes some of the packs that Effect stores, oldest first.
 	CommitDiffs []CommitDiff

@@ -77,6 +77,7 @@ func (l Leader) ingestBatch(staged *extents.Stage, id model.RepoID, batch []*Que
 		return nil, err
 	}
 	request := staged.NewRequest(repository)
+	request.Repo = l.GetCurrentState(repository)
 	for _, write := range batch {
 		request.Batch = append(request.Batch, write.Mutation)
 	}
