@@ -142,7 +142,7 @@ func (p *ConnectionProbe) findFault(ctx context.Context) bool {
 	if len(peers) < minProbePeerCount {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeDialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, p.network.ExtendTimeout(probeDialTimeout))
 	defer cancel()
 	counts := p.network.GetHandshakeCounts()
 	var dials sync.WaitGroup

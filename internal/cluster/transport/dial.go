@@ -30,7 +30,7 @@ func (n *Network) dial(ctx context.Context, to destination, protocol string) (*s
 
 // dialWithProgress is dial with a call of onConnect before the handshake.
 func (n *Network) dialWithProgress(ctx context.Context, to destination, protocol string, onConnect func()) (stream *socket.SecureConn, err error) {
-	defer time.AfterFunc(n.extendTimeout(relayDelay), func() { n.reportDialFailure(to) }).Stop()
+	defer time.AfterFunc(n.ExtendTimeout(relayDelay), func() { n.reportDialFailure(to) }).Stop()
 	conn, err := n.openSocket(ctx, to)
 	if err == nil {
 		onConnect()
@@ -56,7 +56,7 @@ func (n *Network) ProbeDial(ctx context.Context, node model.NodeID) error {
 
 // IsRefusing reports whether the machine of node answers at once that no process listens on its address.
 func (n *Network) IsRefusing(ctx context.Context, node model.NodeID) bool {
-	ctx, cancel := context.WithTimeout(ctx, n.extendTimeout(probeWait))
+	ctx, cancel := context.WithTimeout(ctx, n.ExtendTimeout(probeWait))
 	defer cancel()
 	conn, err := n.openSocket(ctx, destination{node: node})
 	if err == nil {
@@ -89,7 +89,7 @@ func (n *Network) openSocket(ctx context.Context, to destination) (net.Conn, err
 			return nil, errors.New("address is unknown")
 		}
 	}
-	dialer := net.Dialer{Timeout: n.extendTimeout(connectTimeout), KeepAlive: keepAliveInterval}
+	dialer := net.Dialer{Timeout: n.ExtendTimeout(connectTimeout), KeepAlive: keepAliveInterval}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 

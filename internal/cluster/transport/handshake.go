@@ -41,7 +41,7 @@ func (n *Network) GetHandshakeCounts() HandshakeCounts {
 
 // waitInHandshakeQueue returns after the earlier handshakes have started and the runnable goroutines have run.
 func (n *Network) waitInHandshakeQueue(ctx context.Context) error {
-	defer time.AfterFunc(maxQueueDelay, func() { n.delayedCount.Add(1) }).Stop()
+	defer time.AfterFunc(n.ExtendTimeout(maxQueueDelay), func() { n.delayedCount.Add(1) }).Stop()
 	select {
 	case n.handshakeSlots <- struct{}{}:
 	case <-ctx.Done():
@@ -87,7 +87,7 @@ func (n *Network) secureAccepted(conn net.Conn) (*socket.SecureConn, error) {
 }
 
 func (n *Network) performHandshake(ctx context.Context, side *socket.SecureConn) (*socket.SecureConn, error) {
-	ctx, cancel := context.WithTimeout(ctx, n.extendTimeout(handshakeTimeout))
+	ctx, cancel := context.WithTimeout(ctx, n.ExtendTimeout(handshakeTimeout))
 	defer cancel()
 	if err := side.HandshakeContext(ctx); err != nil {
 		side.Close()

@@ -114,7 +114,8 @@ func NewNetwork(config Config) (*Network, error) {
 	return n, nil
 }
 
-func (n *Network) extendTimeout(timeout time.Duration) time.Duration {
+// ExtendTimeout returns timeout, or Config.MinTimeout if that is longer.
+func (n *Network) ExtendTimeout(timeout time.Duration) time.Duration {
 	return max(timeout, n.config.MinTimeout)
 }
 

@@ -173,7 +173,7 @@ func (p *peer) getLink() *link {
 func (p *peer) startDial(isSuspected bool) *link {
 	next := &link{
 		conn: p.network.newConn(), number: lastLinkNumber.Add(1),
-		dialEnded: make(chan struct{}), dialStart: time.Now(), waitDuration: p.network.extendTimeout(dialWait),
+		dialEnded: make(chan struct{}), dialStart: time.Now(), waitDuration: p.network.ExtendTimeout(dialWait),
 	}
 	if isSuspected {
 		next.waitDuration = probeWait
@@ -181,9 +181,9 @@ func (p *peer) startDial(isSuspected bool) *link {
 	go func() {
 		defer close(next.dialEnded)
 		// A peer that has accepted the socket is reachable, and a relay would only add to its handshakes.
-		relayTimer := time.AfterFunc(p.network.extendTimeout(relayDelay), p.startRelayDial)
+		relayTimer := time.AfterFunc(p.network.ExtendTimeout(relayDelay), p.startRelayDial)
 		defer relayTimer.Stop()
-		defer time.AfterFunc(p.network.extendTimeout(dialWait), func() { p.preferAccepted(next) }).Stop()
+		defer time.AfterFunc(p.network.ExtendTimeout(dialWait), func() { p.preferAccepted(next) }).Stop()
 		to := destination{node: p.id, seedAddress: p.seedAddress}
 		stream, err := p.network.dialWithProgress(next.conn.lifetime, to, protocolFrames, func() { relayTimer.Stop() })
 		if err != nil {

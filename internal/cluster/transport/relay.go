@@ -53,7 +53,7 @@ func (n *Network) ChooseConnectedPeers(maxCount int, excluded ...model.NodeID) (
 
 // dialAnyRelay returns the first connection to target that a relay provides.
 func (n *Network) dialAnyRelay(ctx context.Context, target model.NodeID, protocol string) (*socket.SecureConn, model.NodeID, error) {
-	ctx, cancel := context.WithTimeout(ctx, n.extendTimeout(relayTimeout))
+	ctx, cancel := context.WithTimeout(ctx, n.ExtendTimeout(relayTimeout))
 	defer cancel()
 	type result struct {
 		stream *socket.SecureConn
@@ -122,7 +122,7 @@ func (n *Network) openTunnel(ctx context.Context, relay, target model.NodeID) (n
 	if err != nil {
 		return nil, fmt.Errorf("connect to relay %v: %w", relay, err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, n.extendTimeout(relayTimeout))
+	ctx, cancel := context.WithTimeout(ctx, n.ExtendTimeout(relayTimeout))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	if _, err = stream.Write(binary.BigEndian.AppendUint64(nil, uint64(target))); err == nil {
@@ -139,7 +139,7 @@ func (n *Network) openTunnel(ctx context.Context, relay, target model.NodeID) (n
 func (n *Network) serveRelay(stream *socket.SecureConn) {
 	defer stream.Close()
 	defer context.AfterFunc(n.lifetime, func() { stream.Close() })()
-	expiry := time.AfterFunc(n.extendTimeout(relayTimeout), func() { stream.Close() })
+	expiry := time.AfterFunc(n.ExtendTimeout(relayTimeout), func() { stream.Close() })
 	var target [8]byte
 	if _, err := io.ReadFull(stream, target[:]); err != nil {
 		return

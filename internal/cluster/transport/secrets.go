@@ -61,7 +61,7 @@ func (n *Network) reauthenticateConn(conn *Conn) {
 
 // verifyCurrentCertificates requires certificates for the key of leaf, whose possession the handshake has proved.
 func (n *Network) verifyCurrentCertificates(conn *Conn, leaf *x509.Certificate) error {
-	ctx, cancel := context.WithTimeout(n.lifetime, n.extendTimeout(handshakeTimeout))
+	ctx, cancel := context.WithTimeout(n.lifetime, n.ExtendTimeout(handshakeTimeout))
 	defer cancel()
 	response, err := getCertificatesMethod.Call(ctx, conn, new(msgp.Raw))
 	if err != nil {
