@@ -48,6 +48,8 @@ type writer struct {
 	attemptCount int
 	expiresAt    time.Time
 	hasLost      bool
+	// wonAt is when the token last moved a contended branch.
+	wonAt time.Time
 	// branch is the last contended branch that the token has pushed to, or "".
 	branch string
 }
@@ -155,10 +157,12 @@ func (t *Table) RecordPush(name string, token model.TokenID, isFromGit bool, upd
 	case hasLost:
 		r.recordLoss(r.getWriter(token), updates[staleIndex].Name)
 	case w == nil || !isFromGit:
-	case w.hasLost && r.queues[wonBranch] != nil:
-		w.branch, w.expiresAt = wonBranch, time.Now().Add(winnerTimeout)
-	default:
+	case r.queues[wonBranch] == nil:
 		w.attemptCount = max(w.attemptCount-1, 0)
+	default:
+		if w.branch, w.wonAt, w.expiresAt = wonBranch, time.Now(), time.Now().Add(winnerTimeout); !w.hasLost {
+			w.attemptCount = max(w.attemptCount-1, 0)
+		}
 	}
 }
 
@@ -192,12 +196,16 @@ func (t *Table) MustWait(name string, token model.TokenID, isPush bool) bool {
 	}
 	defer r.mutex.Unlock()
 	w := r.findWriter(token)
-	if w == nil || w.attemptCount == 0 {
+	if w == nil {
 		return false
 	}
 	q := r.findRace(w)
-	// A winner that pushes again without a fetch would overtake every writer that has to rebase first.
-	if q == nil || isPush && (!w.hasLost || !q.hasTurn() || q.holder == token) {
+	if q != nil && isPush && q.hasTurn() && q.holder != token && time.Since(w.wonAt) < winnerTimeout {
+		// A winner that pushes again at once needs no rebase, so it would overtake every turn, and never lose.
+		w.attemptCount, w.wonAt = max(w.attemptCount-1, 0), time.Time{}
+		return true
+	}
+	if q == nil || isPush || w.attemptCount == 0 {
 		return false
 	}
 	w.attemptCount, w.hasLost, w.expiresAt = w.attemptCount-1, true, time.Now().Add(MaxWait+raceTimeout)

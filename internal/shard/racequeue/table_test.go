@@ -101,7 +101,9 @@ func (b *branch) runRace(ctx context.Context, shape raceShape, duration time.Dur
 					b.push(ctx, token, -1)
 					continue
 				}
-				time.Sleep(shape.rebaseDuration/2 + time.Duration(random.Int64N(int64(shape.rebaseDuration))))
+				if !hasWon || !shape.pushesFirst {
+					time.Sleep(shape.rebaseDuration/2 + time.Duration(random.Int64N(int64(shape.rebaseDuration))))
+				}
 				if hasWon = b.push(ctx, token, tip); hasWon {
 					tip++
 					winCounts[index]++
@@ -124,7 +126,7 @@ func TestTable_letsEveryWriterWinWithFewAttempts(t *testing.T) {
 	} {
 		runWithTable(t, func(t *testing.T, main *branch) {
 			const turnCount = 4000
-			main.postPush(0, -1)
+			main.postPush(255, -1)
 			winCounts, attemptCounts := main.runRace(t.Context(), shape, turnCount*(shape.rebaseDuration+5*time.Millisecond))
 			require.Greater(t, float64(main.tip), shape.minUtilization*turnCount, description)
 			for index, winCount := range winCounts {
