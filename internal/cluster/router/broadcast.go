@@ -15,6 +15,8 @@ import (
 // directCallConcurrency bounds the calls that one request sends to single shards.
 const directCallConcurrency = 64
 
+const maxRetryRoundCount = 4
+
 // minBatchSize is the smallest part of a failed batch that is repeated as a batch.
 const minBatchSize = 8
 
@@ -77,7 +79,7 @@ func (b *broadcast[Request, Response]) callShards(ctx context.Context, r *Router
 	if err != nil {
 		return response, err
 	}
-	err = callConcurrently(ctx, run.failedShards, func(ctx context.Context, shard model.ShardID) error { return run.retryShard(ctx, r, shard) })
+	err = callConcurrently(ctx, run.failedShards, run.getRetryConcurrency(), func(ctx context.Context, shard model.ShardID) error { return run.retryShard(ctx, r, shard) })
 	return run.getResponse(), err
 }
 
@@ -161,6 +163,11 @@ func (run *broadcastRun[Request, Response]) callChild(ctx context.Context, child
 	return nil
 }
 
+// getRetryConcurrency bounds the retries in a row, each of which can wait for a timeout, to maxRetryRoundCount.
+func (run *broadcastRun[Request, Response]) getRetryConcurrency() int {
+	return max(directCallConcurrency, (len(run.failedShards)+maxRetryRoundCount-1)/maxRetryRoundCount)
+}
+
 // retryShard finds the leader of a failed shard and calls it directly. That corrects the route, or yields the error.
 func (run *broadcastRun[Request, Response]) retryShard(ctx context.Context, r *Router, shard model.ShardID) error {
 	return r.tryLeader(ctx, func(int) model.ShardID { return shard }, func(_ model.ShardID, node model.NodeID) error {
@@ -190,12 +197,12 @@ func (r *Router) CallEachShard(ctx context.Context, call func(context.Context, m
 	if len(shards) == 0 {
 		return errNoPlacementMap
 	}
-	return callConcurrently(ctx, shards, call)
+	return callConcurrently(ctx, shards, directCallConcurrency, call)
 }
 
-func callConcurrently(ctx context.Context, shards []model.ShardID, call func(context.Context, model.ShardID) error) error {
+func callConcurrently(ctx context.Context, shards []model.ShardID, concurrency int, call func(context.Context, model.ShardID) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(directCallConcurrency)
+	group.SetLimit(concurrency)
 	for _, shard := range shards {
 		group.Go(func() error { return call(ctx, shard) })
 	}

@@ -24,7 +24,7 @@ func (r *Router) SearchObjects(ctx context.Context, call shardapi.ObjectSearchCa
 		namesByShard[shard] = append(namesByShard[shard], name)
 	}
 	var mutex sync.Mutex
-	_ = callConcurrently(ctx, slices.Collect(maps.Keys(namesByShard)), func(ctx context.Context, shard model.ShardID) error {
+	_ = callConcurrently(ctx, slices.Collect(maps.Keys(namesByShard)), directCallConcurrency, func(ctx context.Context, shard model.ShardID) error {
 		part := call
 		part.Names = namesByShard[shard]
 		result, err := Call(ctx, r, shardapi.SearchObjects, &part)

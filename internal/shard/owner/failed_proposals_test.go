@@ -144,7 +144,7 @@ func TestCopyRevocations_doesNotRelyOnASourceThatIsRestoringItsOwn(t *testing.T)
 		}
 		return &recovery.RevocationsResponse{Recovery: catalog.PinRebuild{Phase: catalog.Recovered}}, nil
 	})
-	require.NoError(t, l.asRecovery().CopyRevocations(t.Context(), 2), "the first page may have been incomplete")
+	require.NoError(t, l.asRecovery().CopyRevocations(t.Context(), 2, l.asRecovery().RestoreRevocations), "the first page may have been incomplete")
 	require.True(t, queryCatalog(t, l, func(c *catalog.Catalog) bool { return c.IsRevoked(token) }))
 }
 

@@ -53,6 +53,7 @@ func (r *Replica) startRequiredCheckpoint() {
 // ReportCheckpoint completes Application.StartCheckpoint.
 func (r *Replica) ReportCheckpoint(err error) {
 	index := r.checkpoint.runningIndex
+	isRequired := r.checkpoint.requiredIndex > r.checkpoint.durableIndex
 	r.checkpoint.runningIndex = 0
 	switch {
 	case r.isClosed || r.snapshot.isInstalling || index > r.dispatched.Index:
@@ -65,7 +66,11 @@ func (r *Replica) ReportCheckpoint(err error) {
 		r.checkpoint.durableIndex, r.checkpoint.savedTick = index, r.node.now
 		r.completeCheckpointWaiters()
 	}
-	r.node.scheduleCheckpoints()
+	if isRequired {
+		r.startRequiredCheckpoint() // Moves require thousands of checkpoints, and the next tick continues the paced ones.
+	} else {
+		r.node.scheduleCheckpoints()
+	}
 }
 
 func (r *Replica) completeCheckpointWaiters() {

@@ -73,12 +73,12 @@ func isOriginalVersion(c *catalog.Catalog, layerID model.LayerID) bool {
 }
 
 // markLostLayers makes each of forks refuse writes if the forced recovery of a shard has dropped one of its layers.
-func (l Leader) markLostLayers(ctx context.Context, forks []*model.Repository, recovered model.ShardID) error {
+func (l Leader) markLostLayers(ctx context.Context, forks []*model.Repository, call *ClaimPinsCall) error {
 	var lostLayers []catalog.LostLayer
 	isLost := map[model.LayerID]bool{}
 	for _, fork := range forks {
 		for _, layerID := range fork.State.Lineage.ListLayerIDs() {
-			if _, isChecked := isLost[layerID]; !isChecked && layerID.Repo.Shard() == recovered {
+			if _, isChecked := isLost[layerID]; !isChecked && call.includesRecovered(layerID.Repo.Shard()) {
 				var err error
 				// The pins of the other forks must be restored even if this layer cannot be read now.
 				if isLost[layerID], err = l.IsLayerLost(ctx, layerID); err != nil {

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
@@ -31,6 +33,24 @@ type RevocationsResponse struct {
 type ClaimPinsCall struct {
 	Shard, Recovered model.ShardID
 	After            model.RepoID
+	// OtherRecovered, from cluster version 5, is a bitmap of further shards that count as Recovered.
+	OtherRecovered []byte `msg:",omitempty"`
+}
+
+// newClaimPinsCall requires at least one shard in recovered.
+func newClaimPinsCall(recovered []model.ShardID) *ClaimPinsCall {
+	call := &ClaimPinsCall{Recovered: recovered[0]}
+	if others := recovered[1:]; len(others) > 0 {
+		call.OtherRecovered = make([]byte, slices.Max(others)/8+1)
+		for _, shard := range others {
+			call.OtherRecovered[shard/8] |= 1 << (shard % 8)
+		}
+	}
+	return call
+}
+
+func (c *ClaimPinsCall) includesRecovered(shard model.ShardID) bool {
+	return shard == c.Recovered || int(shard/8) < len(c.OtherRecovered) && c.OtherRecovered[shard/8]&(1<<(shard%8)) != 0
 }
 
 func (c *ClaimPinsCall) FindShard(int) model.ShardID { return c.Shard }

@@ -11,27 +11,45 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *ClaimPinsCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Shard"
-	o = append(o, 0x83, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
-	o, err = z.Shard.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.OtherRecovered == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Recovered"
-	o = append(o, 0xa9, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64)
-	o, err = z.Recovered.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Recovered")
-		return
-	}
-	// string "After"
-	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
-	o, err = z.After.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Shard"
+		o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+		o, err = z.Shard.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		// string "Recovered"
+		o = append(o, 0xa9, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64)
+		o, err = z.Recovered.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recovered")
+			return
+		}
+		// string "After"
+		o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+		o, err = z.After.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "OtherRecovered"
+			o = append(o, 0xae, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64)
+			o = msgp.AppendBytes(o, z.OtherRecovered)
+		}
 	}
 	return
 }
@@ -72,6 +90,12 @@ func (z *ClaimPinsCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "After")
 				return
 			}
+		case "OtherRecovered":
+			z.OtherRecovered, bts, err = msgp.ReadBytesBytes(bts, z.OtherRecovered)
+			if err != nil {
+				err = msgp.WrapError(err, "OtherRecovered")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -86,7 +110,7 @@ func (z *ClaimPinsCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ClaimPinsCall) Msgsize() (s int) {
-	s = 1 + 6 + z.Shard.Msgsize() + 10 + z.Recovered.Msgsize() + 6 + z.After.Msgsize()
+	s = 1 + 6 + z.Shard.Msgsize() + 10 + z.Recovered.Msgsize() + 6 + z.After.Msgsize() + 15 + msgp.BytesPrefixSize + len(z.OtherRecovered)
 	return
 }
 

@@ -26,7 +26,7 @@ func (l Leader) ClaimPins(ctx context.Context, call *ClaimPinsCall) (*claimPinsR
 	if err != nil {
 		return nil, err
 	}
-	if err := l.markLostLayers(ctx, forks, call.Recovered); err != nil {
+	if err := l.markLostLayers(ctx, forks, call); err != nil {
 		return nil, err
 	}
 	withoutAncestors, err := l.service.fork.Bind(l.Leader).SendClaims(ctx, claims)
@@ -56,11 +56,11 @@ func (l Leader) ClaimPins(ctx context.Context, call *ClaimPinsCall) (*claimPinsR
 // have an ancestor there. The page ends before a pending fork of a parent in that shard: its pin
 // may be lost, but its version is not recorded yet.
 func listAffectedForks(c *catalog.Catalog, call *ClaimPinsCall) (forks []*model.Repository, page claimPinsResponse) {
-	isInRecoveredShard := func(layerID model.LayerID) bool { return layerID.Repo.Shard() == call.Recovered }
+	isInRecoveredShard := func(layerID model.LayerID) bool { return call.includesRecovered(layerID.Repo.Shard()) }
 	page.Last = call.After
 	recordCount := 0
 	for repository := range c.ListByID(call.After) {
-		hasRecoveredParent, isPending := repository.ParentID.Shard() == call.Recovered, repository.Phase == model.PendingFork
+		hasRecoveredParent, isPending := call.includesRecovered(repository.ParentID.Shard()), repository.Phase == model.PendingFork
 		if recordCount++; recordCount > fork.ClaimPageSize || isPending && hasRecoveredParent {
 			return forks, page
 		}
@@ -68,7 +68,7 @@ func listAffectedForks(c *catalog.Catalog, call *ClaimPinsCall) (forks []*model.
 		if repository.ParentID.IsZero() || isPending || catalog.IsReleased(repository) {
 			continue
 		}
-		if hasRecoveredParent || call.Shard == call.Recovered || slices.ContainsFunc(repository.State.Lineage.ListLayerIDs(), isInRecoveredShard) {
+		if hasRecoveredParent || call.includesRecovered(call.Shard) || slices.ContainsFunc(repository.State.Lineage.ListLayerIDs(), isInRecoveredShard) {
 			forks = append(forks, repository)
 		}
 	}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,14 +41,14 @@ func (s *Service) startPinRebuild(shard *kernel.Shard) {
 		}
 		switch recovery.Phase {
 		case catalog.RestoringRevocations:
-			if err = l.Router.CallEachShard(l.Context, l.CopyRevocations); errors.Is(err, errRevocationsComplete) {
-				err = nil
-			}
+			err = l.restoreAllRevocations()
 		case catalog.RestoredRevocations:
 		case catalog.RebuildingPins:
-			err = l.Router.CallEachShard(l.Context, l.requestPinClaims)
+			err = l.requestAllPinClaims()
 		case catalog.AwaitingShards:
-			err = l.Router.CallEachShard(l.Context, l.awaitPinClaims)
+			_, err = s.awaitSweep.join(l.Context, l.ShardID, func([]model.ShardID) (struct{}, error) {
+				return struct{}{}, l.Router.CallEachShard(l.Context, l.awaitPinClaims)
+			})
 		case catalog.ReleasingPins:
 			err = l.reconcileAllPins()
 		case catalog.Recovered:
@@ -81,14 +84,41 @@ func (l Leader) RepeatUntilComplete(ctx context.Context, step func() (isComplete
 	return ctx.Err()
 }
 
-// CopyRevocations adds the namespace revocations of source. Every shard stores an acknowledged
+func (l Leader) restoreAllRevocations() error {
+	tokens, err := l.service.revocationSweep.join(l.Context, l.ShardID, func([]model.ShardID) ([]model.TokenID, error) {
+		var mutex sync.Mutex
+		found := map[model.TokenID]struct{}{}
+		err := l.Router.CallEachShard(l.Context, func(ctx context.Context, source model.ShardID) error {
+			return l.CopyRevocations(ctx, source, func(page []model.TokenID) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, token := range page {
+					found[token] = struct{}{}
+				}
+				return nil
+			})
+		})
+		if errors.Is(err, errRevocationsComplete) {
+			err = nil
+		}
+		return slices.Collect(maps.Keys(found)), err
+	})
+	for page := range slices.Chunk(tokens, RevocationPageSize) {
+		if err == nil {
+			err = l.RestoreRevocations(page)
+		}
+	}
+	return err
+}
+
+// CopyRevocations passes the namespace revocations of source to store. Every shard stores an acknowledged
 // one, so a single source suffices unless it is being restored itself.
-func (l Leader) CopyRevocations(ctx context.Context, source model.ShardID) error {
+func (l Leader) CopyRevocations(ctx context.Context, source model.ShardID, store func([]model.TokenID) error) error {
 	call, hasAll := &RevocationsCall{Shard: source}, true
 	err := l.RepeatUntilComplete(ctx, func() (bool, error) {
 		page, err := router.Call(ctx, l.Router, ListRevocationsMethod, call)
 		if err == nil {
-			err = l.RestoreRevocations(page.Tokens)
+			err = store(page.Tokens)
 		}
 		if err != nil {
 			return false, err
@@ -132,9 +162,25 @@ func (l Leader) listRevocations(ctx context.Context, call *RevocationsCall) (*Re
 	})
 }
 
-// requestPinClaims has forkShard claim the pins that this shard's recovery may have affected.
-func (l Leader) requestPinClaims(ctx context.Context, forkShard model.ShardID) error {
-	call := &ClaimPinsCall{Shard: forkShard, Recovered: l.ShardID}
+// requestAllPinClaims has every shard claim the pins that this shard's recovery may have affected.
+func (l Leader) requestAllPinClaims() error {
+	run := func(recovered []model.ShardID) (struct{}, error) {
+		template := newClaimPinsCall(recovered)
+		return struct{}{}, l.Router.CallEachShard(l.Context, func(ctx context.Context, forkShard model.ShardID) error {
+			call := *template
+			call.Shard = forkShard
+			return l.requestPinClaims(ctx, &call)
+		})
+	}
+	if l.Config.Directory.GetClusterVersion() < model.ClusterVersion5 { // An earlier release ignores OtherRecovered.
+		_, err := run([]model.ShardID{l.ShardID})
+		return err
+	}
+	_, err := l.service.claimSweep.join(l.Context, l.ShardID, run)
+	return err
+}
+
+func (l Leader) requestPinClaims(ctx context.Context, call *ClaimPinsCall) error {
 	return l.RepeatUntilComplete(ctx, func() (bool, error) {
 		page, err := router.Call(ctx, l.Router, ClaimPinsMethod, call)
 		if err != nil {

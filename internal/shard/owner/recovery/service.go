@@ -2,6 +2,7 @@
 package recovery
 
 import (
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/owner/extents"
 	"gitfleet/internal/shard/owner/fork"
 	"gitfleet/internal/shard/owner/kernel"
@@ -13,6 +14,9 @@ type Service struct {
 	extents       *extents.Service
 	fork          *fork.Service
 	lineageChecks *lineageChecks
+
+	revocationSweep        *sharedSweep[[]model.TokenID]
+	claimSweep, awaitSweep *sharedSweep[struct{}]
 }
 
 // Leader is a kernel.Leader with the state of this feature.
@@ -24,6 +28,7 @@ type Leader struct {
 // NewService adds the feature to node.
 func NewService(node *kernel.Node, extents *extents.Service, fork *fork.Service) *Service {
 	s := &Service{extents: extents, fork: fork, lineageChecks: newLineageChecks()}
+	s.revocationSweep, s.claimSweep, s.awaitSweep = newSharedSweep[[]model.TokenID](), newSharedSweep[struct{}](), newSharedSweep[struct{}]()
 	s.Feature = kernel.AddFeature(node, func(shard *kernel.Shard) func(kernel.Leader) Leader {
 		shard.AddTask(func() { s.startPinRebuild(shard) })
 		return func(l kernel.Leader) Leader { return Leader{l, s} }
