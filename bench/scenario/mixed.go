@@ -30,6 +30,7 @@ var mixedOperations = []struct {
 	{"burst: push", 50 * time.Millisecond},
 	{"burst: clone depth-1", 0},
 	{"race: push won", 0},
+	{"race: wait for a win", 0},
 }
 
 // Mixed is the peak of a fleet. Sessions run in an open loop at half of their saturation. After the
