@@ -54,3 +54,6 @@ func ChooseDefaultBranch(branches []string) string {
 	}
 	return branches[0]
 }
+
+// IsZero lets another package omit the value from a message.
+func (a Adoptions) IsZero() bool { return a == 0 }

@@ -78,3 +78,6 @@ type Conflict struct {
 	Path   string `msg:"p"`
 	Reason string `msg:"r"`
 }
+
+// IsZero lets another package omit the value from a message.
+func (m LandingMode) IsZero() bool { return m == LandingUnset }

@@ -172,7 +172,7 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.PinRebuild != nil:
 		c.advancePinRebuild(command.PinRebuild)
 	case command.RebuildPins != nil:
-		c.rebuildPins(command.RebuildPins, command.Version)
+		c.rebuildPins(command.RebuildPins)
 	case command.RecordPins != nil:
 		c.recordPinnedAncestors(command.RecordPins)
 	case command.MarkLost != nil:

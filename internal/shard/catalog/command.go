@@ -128,7 +128,7 @@ type ClonedTips struct {
 	Hashes []byte `msg:"h"`
 }
 
-// PinKey names the pin that Fork holds on Parent.
+// PinKey names the references that the holder Fork has to Parent. See ReferenceKind.
 type PinKey struct {
 	Parent model.RepoID `msg:"p"`
 	Fork   model.RepoID `msg:"f"`
@@ -149,14 +149,14 @@ type Pin struct {
 	Format         object.Format     `msg:"f"`
 	DefaultBranch  string            `msg:"b"`
 	InheritedBytes int64             `msg:"z"`
-	Landing        model.LandingMode `msg:"LM,omitempty"`
+	Landing        model.LandingMode `msg:"LM,omitzero"`
 	// RootID is the model.Repository.RootID of the fork. It needs cluster version 5.
 	RootID model.RepoID `msg:"RO,omitzero"`
 	// Adoptions needs cluster version 5 too.
-	Adoptions model.Adoptions `msg:"AD,omitempty"`
+	Adoptions model.Adoptions `msg:"AD,omitzero"`
 	// UpdateSeqs lists the later versions that the fork has pinned.
 	UpdateSeqs []uint64 `msg:"u,omitempty"`
-	// IsDirect is that of the PinClaim that made the pin. Such a pin has no other field but Seq.
+	// IsDirect is set if the holder needs no ancestor through this pin, which then has no other field but Seq.
 	IsDirect bool `msg:"D,omitempty"`
 }
 
@@ -199,7 +199,7 @@ type Commit struct {
 	ExpectedSeq           uint64            `msg:"s"`
 	ExpectedDefaultBranch string            `msg:"b"`
 	ExpectedDenyForcePush bool              `msg:"d,omitempty"`
-	ExpectedLanding       model.LandingMode `msg:"LM,omitempty"`
+	ExpectedLanding       model.LandingMode `msg:"LM,omitzero"`
 	Effect                Effect            `msg:"e"`
 	// ExpectedMaxBytes is set for pushes from cluster version 4.
 	ExpectedMaxBytes *int64 `msg:"m,omitempty"`

@@ -2529,6 +2529,10 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
+	if z.ExpectedLanding.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
 	if z.ExpectedMaxBytes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
@@ -2572,12 +2576,14 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x64)
 			o = msgp.AppendBool(o, z.ExpectedDenyForcePush)
 		}
-		// string "LM"
-		o = append(o, 0xa2, 0x4c, 0x4d)
-		o, err = z.ExpectedLanding.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ExpectedLanding")
-			return
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "LM"
+			o = append(o, 0xa2, 0x4c, 0x4d)
+			o, err = z.ExpectedLanding.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpectedLanding")
+				return
+			}
 		}
 		// string "e"
 		o = append(o, 0xa1, 0x65)
@@ -3461,9 +3467,17 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	zb0001Len := uint32(10)
 	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
+	if z.Landing.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
 	if z.RootID.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Adoptions.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	if z.UpdateSeqs == nil {
 		zb0001Len--
@@ -3501,12 +3515,14 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "z"
 		o = append(o, 0xa1, 0x7a)
 		o = msgp.AppendInt64(o, z.InheritedBytes)
-		// string "LM"
-		o = append(o, 0xa2, 0x4c, 0x4d)
-		o, err = z.Landing.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Landing")
-			return
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "LM"
+			o = append(o, 0xa2, 0x4c, 0x4d)
+			o, err = z.Landing.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Landing")
+				return
+			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "RO"
@@ -3517,12 +3533,14 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		// string "AD"
-		o = append(o, 0xa2, 0x41, 0x44)
-		o, err = z.Adoptions.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Adoptions")
-			return
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "AD"
+			o = append(o, 0xa2, 0x41, 0x44)
+			o, err = z.Adoptions.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Adoptions")
+				return
+			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "u"

@@ -12,37 +12,63 @@ import (
 // FinishFork in its own. The pending record exists before the pin, and ids are never reused,
 // so a pin whose fork is released or absent is garbage for good.
 
+// MaxUpdatePins bounds the later versions of its parent that one fork pins.
+const MaxUpdatePins = 64
+
 // addPins returns the existing pin of a fork that has one. The others share a new pin.
 // If there are others and the parent is not live, it changes nothing and fails for all.
 func (c *Catalog) addPins(command *AddPins) Outcome {
 	if command.IsUpdate {
 		return c.addUpdatePins(command)
 	}
-	current, err := c.GetLiveRepository(command.Parent)
+	parent, err := c.GetLiveRepository(command.Parent)
 	var shared *Pin
 	if err == nil {
-		shared = newPin(current)
-		if c.version >= model.ClusterVersion5 {
-			shared.RootID = current.GetRootID()
+		if parent, shared = new(*parent), newPin(parent); c.inheritsRootID() {
+			shared.RootID = parent.GetRootID()
 		}
 	}
-	pins, addedCount := make([]*Pin, len(command.Forks)), 0
+	pins := make([]*Pin, len(command.Forks))
 	for index, fork := range command.Forks {
-		key := makePinKey(PinKey{Parent: command.Parent, Fork: fork})
-		if pins[index] = getRow[Pin](&c.overlay, key); pins[index] != nil {
+		if pins[index] = c.getFirstPin(PinKey{Parent: command.Parent, Fork: fork}); pins[index] != nil {
 			continue
 		}
 		if err != nil {
 			return Outcome{Err: err}
 		}
-		c.insertRow(key, shared)
+		c.addReference(parent, fork, shared)
 		pins[index] = shared
-		addedCount++
-	}
-	if addedCount > 0 {
-		c.addPinCount(new(*current), shared.Seq, addedCount)
 	}
 	return Outcome{Pins: pins}
+}
+
+// addUpdatePins pins the current version for forks that merge from it, and returns a pin with Seq 0 for each fork that
+// gets none. Such a pin lasts as long as the fork's first one, because forks of the fork may read that version.
+func (c *Catalog) addUpdatePins(command *AddPins) Outcome {
+	pins := slices.Repeat([]*Pin{new(Pin)}, len(command.Forks))
+	parent, err := c.GetLiveRepository(command.Parent)
+	if err != nil {
+		return Outcome{Pins: pins}
+	}
+	parent, current := new(*parent), newPin(parent)
+	for index, fork := range command.Forks {
+		key := PinKey{Parent: command.Parent, Fork: fork}
+		if first := c.getFirstPin(key); first != nil && (first.holdsSeq(current.Seq) || len(first.UpdateSeqs) < MaxUpdatePins) {
+			c.addReference(parent, fork, current)
+			c.recordPinLineage(key, current)
+			pins[index] = current
+		}
+	}
+	return Outcome{Pins: pins}
+}
+
+// recordPinLineage completes a claimed pin at update.Seq with the lineage that the fork is about to inherit.
+func (c *Catalog) recordPinLineage(key PinKey, update *Pin) {
+	if rowKey, pin := c.findPinRow(key, update.Seq); c.completesPinLineages() && update.Seq > 0 && len(pin.Lineage.Ancestors) == 0 {
+		completed := *pin
+		completed.Lineage = update.Lineage
+		c.putRow(rowKey, &completed)
+	}
 }
 
 func newPin(parent *model.Repository) *Pin {
@@ -57,51 +83,17 @@ func newPin(parent *model.Repository) *Pin {
 	return pin
 }
 
+// removePin removes every reference of a fork or of a recovery. The other holders remove theirs themselves.
 func (c *Catalog) removePin(key PinKey) {
-	pin := getRow[Pin](&c.overlay, makePinKey(key))
-	if pin == nil {
+	first := c.getFirstPin(key)
+	if kind := key.GetKind(); first == nil || kind != ForkReference && kind != RecoveryReference {
 		return
 	}
-	for _, seq := range pin.UpdateSeqs {
-		c.removeRow(makeUpdatePinKey(key, seq))
-		c.unpinVersion(key.Parent, seq)
+	parent := new(*c.GetRepository(key.Parent))
+	for _, seq := range append(slices.Clip(first.UpdateSeqs), first.Seq) {
+		c.removeReference(parent, key.Fork, seq)
 	}
-	c.removeRow(makePinKey(key))
-	c.unpinVersion(key.Parent, pin.Seq)
-	c.reviewAfterUnpin(c.GetRepository(key.Parent), pin)
-}
-
-func (c *Catalog) unpinVersion(id model.RepoID, seq uint64) {
-	parent := *c.GetRepository(id)
-	if remaining := c.addPinCount(&parent, seq, -1); remaining == 0 {
-		c.releaseVersion(&parent, seq)
-		c.releaseIfUnused(&parent)
-		c.observer.OnRepositoryChange(&parent)
-	}
-}
-
-// releaseVersion follows the removal of the last pin at seq.
-func (c *Catalog) releaseVersion(repository *model.Repository, seq uint64) {
-	c.collectUnpinned(repository.State.ID, seq)
-	if seq < repository.State.Seq {
-		c.unpinned[repository.State.ID] = c.applied
-	}
-}
-
-// addPinCount stores parent with delta more pins at seq and returns the number of pins at seq.
-func (c *Catalog) addPinCount(parent *model.Repository, seq uint64, delta int) int {
-	parent.PinCount += delta
-	c.putRepository(parent)
-	key, count := appendNumber(makeRepoKey(pinnedSeqTable, parent.State.ID), seq), delta
-	if row := getRow[numberRow](&c.overlay, key); row != nil {
-		count += int(*row)
-	}
-	if count == 0 {
-		c.removeRow(key)
-	} else {
-		c.putRow(key, new(numberRow(count)))
-	}
-	return count
+	c.reviewAfterUnpin(parent, first)
 }
 
 func (c *Catalog) finishFork(command *Command) Outcome {
@@ -131,32 +123,4 @@ func (c *Catalog) abortFork(id model.RepoID) {
 	if fork := c.GetRepository(id); fork != nil && fork.Phase == model.PendingFork {
 		c.markDeleted(*fork)
 	}
-}
-
-// ListPinnedSeqs returns, in ascending order, up to limit pinned sequence numbers of a repository from firstSeq.
-func (c *Catalog) ListPinnedSeqs(id model.RepoID, firstSeq uint64, limit int) (seqs []uint64) {
-	if repository := c.GetRepository(id); repository == nil || repository.PinCount == 0 {
-		return nil
-	}
-	for seq := range scanRows[numberRow](&c.overlay, makeRepoKey(pinnedSeqTable, id), appendNumber("", firstSeq)) {
-		if seqs = append(seqs, parseNumber(seq)); len(seqs) == limit {
-			break
-		}
-	}
-	return seqs
-}
-
-// ListPins returns, in key order, up to limit pins that sort after the given one.
-func (c *Catalog) ListPins(after PinKey, limit int) []PinKey {
-	var keys []PinKey
-	for suffix := range scanRows[Pin](&c.overlay, pinTable, makePinKey(after)[len(pinTable):]+"\x00") {
-		if len(suffix) > 2*len(after.Fork) {
-			continue // An update pin.
-		}
-		keys = append(keys, PinKey{Parent: parseRepoID(suffix), Fork: parseRepoID(suffix[len(after.Parent):])})
-		if len(keys) == limit {
-			break
-		}
-	}
-	return keys
 }

@@ -116,7 +116,7 @@ func (c *Catalog) addGarbageMark(repository *model.Repository, lastGarbageSeq ui
 	mark := &model.GarbageMark{Seq: repository.State.Seq, Time: max(now, 1), LastGarbageSeq: lastGarbageSeq}
 	repository.GarbageMark = mark
 	c.putRow(makeTaskKey(mark.Time, repository.State.ID), new(numberRow(c.applied)))
-	c.addPinCount(repository, mark.Seq, 1)
+	c.addReference(repository, newHolder(GarbageReference, 0), &Pin{Seq: mark.Seq, IsDirect: true})
 }
 
 func (c *Catalog) markGarbage(id model.RepoID, now int64) {
@@ -133,9 +133,7 @@ func (c *Catalog) removeGarbageMark(repository *model.Repository) {
 	}
 	repository.GarbageMark = nil
 	c.removeRow(makeTaskKey(mark.Time, repository.State.ID))
-	if c.addPinCount(repository, mark.Seq, -1) == 0 {
-		c.releaseVersion(repository, mark.Seq)
-	}
+	c.removeReference(repository, newHolder(GarbageReference, 0), mark.Seq)
 }
 
 func (c *Catalog) finishCollection(command *Command) {
@@ -161,7 +159,7 @@ func (c *Catalog) ListRetainingForks(parent, ancestor model.RepoID, collected mo
 		}
 		key := PinKey{Fork: parseRepoID(suffix)}
 		layers := append(pin.Lineage.ListLayerIDs(), model.LayerID{Repo: parent, Seq: pin.Seq})
-		if !key.IsRecoveryPin() && (slices.ContainsFunc(layers, isCollected) || !slices.ContainsFunc(layers, isOfAncestor)) {
+		if key.GetKind() == ForkReference && (slices.ContainsFunc(layers, isCollected) || !slices.ContainsFunc(layers, isOfAncestor)) {
 			forks = append(forks, key.Fork)
 		}
 	}
@@ -180,7 +178,7 @@ func (c *Catalog) reviewAfterUnpin(parent *model.Repository, pin *Pin) {
 	if parent.Phase == model.Deleted {
 		count := c.countReviewedForks(parent)
 		previousCount := count + 1
-		if c.version < model.ClusterVersion4 {
+		if !c.reviewsByForkCount() {
 			previousCount += len(pin.UpdateSeqs)
 		}
 		if count <= maxAlwaysReviewedForks || bits.Len(uint(count-1)) < bits.Len(uint(previousCount-1)) {
@@ -204,9 +202,9 @@ func (c *Catalog) reviewIfDeleted(repository *model.Repository) {
 }
 
 // countReviewedForks returns the number of forks that pin repository, or any number above MaxReviewedForks
-// if there are more. Before cluster version 4 it counts their update pins too.
+// if there are more.
 func (c *Catalog) countReviewedForks(repository *model.Repository) int {
-	if c.version < model.ClusterVersion4 || repository.PinCount == 0 || repository.PinCount > MaxReviewedForks*(1+MaxUpdatePins) {
+	if !c.reviewsByForkCount() || repository.PinCount == 0 || repository.PinCount > MaxReviewedForks*(1+MaxUpdatePins) {
 		return repository.PinCount
 	}
 	return len(c.ListPinningForks(repository.State.ID, min(repository.PinCount, MaxReviewedForks+1)))
@@ -254,22 +252,4 @@ func (c *Catalog) ListRequiredLayers(fork *model.Repository) (claims []PinClaim,
 		}
 	}
 	return claims, true
-}
-
-// ListSeqsOfPin returns the versions that key.Fork pins of key.Parent.
-func (c *Catalog) ListSeqsOfPin(key PinKey) []uint64 {
-	if pin := getRow[Pin](&c.overlay, makePinKey(key)); pin != nil {
-		return append([]uint64{pin.Seq}, pin.UpdateSeqs...)
-	}
-	return nil
-}
-
-// ListPinningForks returns up to limit of the forks that pin a repository.
-func (c *Catalog) ListPinningForks(id model.RepoID, limit int) (forks []model.RepoID) {
-	for _, key := range c.ListPins(PinKey{Parent: id}, limit) {
-		if key.Parent == id {
-			forks = append(forks, key.Fork)
-		}
-	}
-	return forks
 }

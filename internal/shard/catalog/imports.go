@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -46,6 +48,12 @@ type importRow struct {
 }
 
 func makeImportSuffix(id model.ImportID) string { return appendNumber(string(id.Key[:]), id.Nonce) }
+
+// newImportHolder returns the holder that stands for the row of importPinTable at key.
+func newImportHolder(key string) model.RepoID {
+	digest := sha256.Sum256([]byte(key))
+	return newHolder(ImportReference, binary.BigEndian.Uint64(digest[:]))
+}
 
 // GetImportingRepository returns the record of an import that accepts steps, or Conflict.
 func (c *Catalog) GetImportingRepository(id model.ImportID) (*model.Repository, error) {
@@ -98,9 +106,9 @@ func (c *Catalog) applyImport(command *Import, now int64) error {
 		c.putRepository(&repository)
 	}
 	for _, pin := range command.Pins {
-		if key, existing := c.findImportPin(suffix, pin.Source, c.version); existing == nil {
+		if key, existing := c.findImportPin(suffix, pin.Source, c.importsVersionsOfOneSeq()); existing == nil {
 			c.insertRow(key, &pin)
-			c.addPinCount(new(*c.GetRepository(id)), pin.Restored.Seq, 1)
+			c.addReference(new(*c.GetRepository(id)), newImportHolder(key), &Pin{Seq: pin.Restored.Seq, IsDirect: true})
 		}
 	}
 	if command.Begins || command.Finishes {
@@ -116,11 +124,11 @@ func (c *Catalog) applyImport(command *Import, now int64) error {
 }
 
 // findImportPin returns the key at which an import pins source, and the row there. A forced recovery lets two
-// versions have one Seq. From cluster version 4, the key of the second one ends with its EffectID.
-func (c *Catalog) findImportPin(suffix string, source model.LayerID, version model.ClusterVersion) (string, *model.VersionMapping) {
+// versions have one Seq. With usesEffectID, the key of the second one ends with its EffectID.
+func (c *Catalog) findImportPin(suffix string, source model.LayerID, usesEffectID bool) (string, *model.VersionMapping) {
 	key := appendNumber(importPinTable+suffix, source.Seq)
 	pin := getRow[model.VersionMapping](&c.overlay, key)
-	if pin == nil || pin.Source == source || version < model.ClusterVersion4 {
+	if pin == nil || pin.Source == source || !usesEffectID {
 		return key, pin
 	}
 	key = appendNumber(key, source.EffectID)
@@ -183,7 +191,7 @@ func (c *Catalog) expireImport(suffix string) {
 			return
 		}
 		c.removeRow(importPinTable + suffix + seq)
-		c.unpinVersion(row.Repo, pin.Restored.Seq)
+		c.removeReference(new(*c.GetRepository(row.Repo)), newImportHolder(importPinTable+suffix+seq), pin.Restored.Seq)
 	}
 }
 
@@ -194,7 +202,7 @@ func (c *Catalog) FindImportedVersions(key [16]byte, sources []model.LayerID) (v
 			continue
 		}
 		for _, source := range sources {
-			_, pin := c.findImportPin(string(key[:])+nonce, source, model.ClusterVersion4)
+			_, pin := c.findImportPin(string(key[:])+nonce, source, true)
 			if pin == nil || pin.Source != source {
 				return nil
 			}

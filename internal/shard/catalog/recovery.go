@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -12,9 +11,6 @@ import (
 // rely on. A dropped pin names the version that its parent has at the recovery, or a later one that
 // is lost too. So until the forks have claimed their pins again, a repository's first change leaves
 // a recovery pin on that version. See journal/design/forced-recovery.md.
-
-// IsRecoveryPin reports whether a recovery, and not a fork, holds the pin.
-func (k PinKey) IsRecoveryPin() bool { return k.Fork.Shard() == model.SystemShard }
 
 // GetPinRebuild returns the progress of the last forced recovery. Without one the phase is Recovered.
 func (c *Catalog) GetPinRebuild() PinRebuild { return c.recovery }
@@ -42,11 +38,8 @@ func (c *Catalog) pinRecoveredVersion(repository *model.Repository) {
 	if !c.recovery.MayLackPins() || state.Epochs.FindEpoch(state.Seq) == c.recovery.Epoch {
 		return
 	}
-	key := PinKey{Parent: state.ID}
-	binary.BigEndian.PutUint64(key.Fork[8:], uint64(c.recovery.Epoch))
-	if !c.hasPin(key) {
-		c.insertRow(makePinKey(key), newPin(repository))
-		c.addPinCount(repository, state.Seq, 1)
+	if key := (PinKey{Parent: state.ID, Fork: newHolder(RecoveryReference, uint64(c.recovery.Epoch))}); c.getFirstPin(key) == nil {
+		c.addReference(repository, key.Fork, newPin(repository))
 	}
 }
 
@@ -57,41 +50,27 @@ func (c *Catalog) recordEpoch(state *model.RepoState) {
 	}
 }
 
-func (c *Catalog) hasPin(key PinKey) bool { return getRow[Pin](&c.overlay, makePinKey(key)) != nil }
-
 // CanRebuildPin reports whether the parent of claim still exists, and has no pin of the fork, or one that
-// lacks the claimed version although that is retained. Only cluster version 3 has pins of several versions.
-func (c *Catalog) CanRebuildPin(claim PinClaim, version model.ClusterVersion) bool {
-	if first := getRow[Pin](&c.overlay, makePinKey(claim.Key)); first != nil {
-		return version >= model.ClusterVersion3 && claim.Seq > 0 && !first.holdsSeq(claim.Seq) && c.RetainsVersion(claim.Key.Parent, claim.Seq)
+// lacks the claimed version although that is retained.
+func (c *Catalog) CanRebuildPin(claim PinClaim) bool {
+	if first := c.getFirstPin(claim.Key); first != nil {
+		return claim.Seq > 0 && !first.holdsSeq(claim.Seq) && c.RetainsVersion(claim.Key.Parent, claim.Seq)
 	}
 	return !IsReleased(c.GetRepository(claim.Key.Parent))
 }
 
-// RetainsVersion reports whether the version of a repository at seq is current or pinned.
-func (c *Catalog) RetainsVersion(id model.RepoID, seq uint64) bool {
-	repository := c.GetRepository(id)
-	return !IsReleased(repository) && ((repository.Phase == model.Live || repository.Phase == model.Restorable) && repository.State.Seq == seq ||
-		getRow[numberRow](&c.overlay, appendNumber(makeRepoKey(pinnedSeqTable, id), seq)) != nil)
-}
-
 // rebuildPins pins a lost version as seq 0, because a fork that has flattened it needs only the parent's pins.
-func (c *Catalog) rebuildPins(claims []PinClaim, version model.ClusterVersion) {
+func (c *Catalog) rebuildPins(claims []PinClaim) {
 	for _, claim := range claims {
-		if !c.CanRebuildPin(claim, version) {
-			continue
-		}
-		c.recordClaim(claim.Key.Parent)
-		if first := getRow[Pin](&c.overlay, makePinKey(claim.Key)); first != nil {
-			c.addUpdatePin(claim.Key, *first, &Pin{Seq: claim.Seq, IsDirect: claim.IsDirect})
+		if !c.CanRebuildPin(claim) || !c.claimsSeveralVersions() && c.getFirstPin(claim.Key) != nil {
 			continue
 		}
 		pin := &Pin{IsDirect: claim.IsDirect}
 		if c.RetainsVersion(claim.Key.Parent, claim.Seq) {
 			pin.Seq = claim.Seq
 		}
-		c.insertRow(makePinKey(claim.Key), pin)
-		c.addPinCount(new(*c.GetRepository(claim.Key.Parent)), pin.Seq, 1)
+		c.addReference(new(*c.GetRepository(claim.Key.Parent)), claim.Key.Fork, pin)
+		c.recordClaim(claim.Key.Parent)
 	}
 }
 

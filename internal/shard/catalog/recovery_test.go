@@ -19,7 +19,7 @@ func replaceExtent(t *testing.T, c *Catalog, id model.RepoID) {
 func releaseRecoveryPins(t *testing.T, c *Catalog) {
 	applyNext(t, c, Command{PinRebuild: &PinRebuild{Epoch: c.GetPinRebuild().Epoch, Phase: ReleasingPins}})
 	for _, key := range c.ListPins(PinKey{}, 100) {
-		if key.IsRecoveryPin() {
+		if key.GetKind() == RecoveryReference {
 			applyNext(t, c, Command{Unpin: &key})
 		}
 	}

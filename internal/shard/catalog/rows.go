@@ -38,7 +38,7 @@ const (
 	housekeepingTable      = "m" // time of a garbage mark or 0, repository id -> numberRow (log index of the last request)
 	nameTable              = "n" // name -> model.RepoID
 	restorableTable        = "o" // name, NUL, ^DeletedIndex -> model.RepoID
-	pinTable               = "p" // parent id, fork id, and the seq of an update pin -> Pin
+	pinTable               = "p" // repository id, holder id, and the seq unless it is the holder's first -> Pin
 	pusherTable            = "P" // token id, name -> Pusher
 	pinnedSeqTable         = "q" // repository id, seq -> numberRow (pin count)
 	repositoryTable        = "r" // repository id -> model.Repository

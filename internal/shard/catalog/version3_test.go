@@ -60,7 +60,10 @@ func TestApply_changesOfClusterVersion4DoNotAffectVersion3(t *testing.T) {
 			{Commit: &Commit{Repo: parent, Effect: Effect{Change: model.Change{Lineage: &model.Lineage{Ancestors: []model.LayerID{{Seq: 1}}}}}}},
 			{RebuildPins: []PinClaim{{Key: PinKey{Parent: parent, Fork: fork}, Seq: 1}}},
 			{Pin: &AddPins{Parent: parent, Forks: []model.RepoID{fork}, IsUpdate: true}},
-		}, func(c *Catalog) bool { return c.HasPinLineage(PinKey{Parent: parent, Fork: fork}, 1) }},
+		}, func(c *Catalog) bool {
+			_, pin := c.findPinRow(PinKey{Parent: parent, Fork: fork}, 1)
+			return pin != nil && len(pin.Lineage.Ancestors) > 0
+		}},
 		"restoring a fork requests a review": {[]Command{
 			{Create: &model.Repository{State: model.RepoState{ID: fork}, Name: "a/b", Phase: model.Live, ParentID: parent}},
 			{Delete: &fork, RestoreWindow: 1000}, {Restore: &Restore{Name: "a/b"}},

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/replica"
@@ -15,15 +16,20 @@ import (
 
 const maxConcurrentForkReads = 32
 
+// beforeFirstFork is the lowest id of shard 1. It follows the holders of every other catalog.ReferenceKind.
+var beforeFirstFork = model.RepoID{3: 1}
+
 // listForks takes the ids from the parent's pins, and the records from the shards of the forks.
 func (l Leader) listForks(ctx context.Context, call *shardapi.ListForksCall) (*shardapi.ForkPage, error) {
 	parent, err := l.ReadRepository(ctx, &call.Parent)
 	if err != nil {
 		return nil, err
 	}
-	pins, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) []catalog.PinKey {
-		return c.ListPins(catalog.PinKey{Parent: parent.State.ID, Fork: call.After}, call.Limit+1)
-	})
+	after := catalog.PinKey{Parent: parent.State.ID, Fork: call.After}
+	if after.GetKind() != catalog.ForkReference {
+		after.Fork = beforeFirstFork
+	}
+	pins, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) []catalog.PinKey { return c.ListPins(after, call.Limit+1) })
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +39,7 @@ func (l Leader) listForks(ctx context.Context, call *shardapi.ListForksCall) (*s
 		pins, page.Last = pins[:call.Limit], pins[call.Limit-1].Fork
 	}
 	var calls []ReadForksCall
-	for _, key := range slices.DeleteFunc(pins, catalog.PinKey.IsRecoveryPin) {
+	for _, key := range pins {
 		if len(calls) == 0 || calls[len(calls)-1].Forks[0].Shard() != key.Fork.Shard() {
 			calls = append(calls, ReadForksCall{Parent: key.Parent})
 		}

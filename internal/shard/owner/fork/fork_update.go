@@ -6,7 +6,6 @@ import (
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -29,18 +28,8 @@ func (l Leader) PinParentVersion(ctx context.Context, fork *model.Repository) (*
 }
 
 func (l Leader) addUpdatePin(ctx context.Context, call *PinCall) (*pinResponse, error) {
-	response, err := l.State.updatePins.submitPin(call.Key, func(pins *catalog.AddPins) ([]pinResponse, error) {
+	return l.State.updatePins.submitPin(call.Key, func(pins *catalog.AddPins) ([]pinResponse, error) {
 		pins.IsUpdate = true
 		return l.CommitPins(ctx, pins)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) *pinResponse {
-		// Before cluster version 4, the pin of a restored fork cannot get a lineage. The merge then copies the objects.
-		if !c.HasPinLineage(call.Key, response.Pin.Seq) {
-			return new(pinResponse)
-		}
-		return response
 	})
 }

@@ -116,7 +116,10 @@ func (l Leader) ReconcilePins(cursor *catalog.PinKey) error {
 }
 
 func (l Leader) isPinUnused(key catalog.PinKey) (bool, error) {
-	if key.IsRecoveryPin() {
+	switch key.GetKind() {
+	case catalog.GarbageReference, catalog.ImportReference:
+		return false, nil
+	case catalog.RecoveryReference:
 		return replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) bool { return !c.GetPinRebuild().MayLackPins() })
 	}
 	fork, err := router.Call(l.Context, l.Router, CheckForkMethod, &CheckForkCall{Fork: key.Fork})

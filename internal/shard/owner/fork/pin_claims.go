@@ -36,10 +36,9 @@ func (l Leader) SendClaims(ctx context.Context, claims []catalog.PinClaim) (with
 }
 
 func (l Leader) rebuildPins(ctx context.Context, call *RebuildPinsCall) (*rebuildPinsResponse, error) {
-	version := l.Config.Directory.GetClusterVersion()
 	var missing []catalog.PinClaim
 	err := l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		missing = slices.DeleteFunc(slices.Clone(call.Claims), func(claim catalog.PinClaim) bool { return !c.CanRebuildPin(claim, version) })
+		missing = slices.DeleteFunc(slices.Clone(call.Claims), func(claim catalog.PinClaim) bool { return !c.CanRebuildPin(claim) })
 		return nil
 	})
 	if err == nil && len(missing) > 0 {

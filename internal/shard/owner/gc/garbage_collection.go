@@ -239,7 +239,7 @@ func (l Leader) ReviewLineage(repository *model.Repository) error {
 	}
 	state, err := l.service.fork.Bind(l.Leader).DescribeAncestor(l.Context, &fork.PinCall{Key: catalog.PinKey{Parent: id}})
 	for _, forkID := range state.Forks {
-		if err == nil && !(catalog.PinKey{Fork: forkID}).IsRecoveryPin() {
+		if err == nil && (catalog.PinKey{Fork: forkID}).GetKind() == catalog.ForkReference {
 			_, err = router.Call(l.Context, l.Router, fork.RequestReviewMethod, &fork.CheckForkCall{Fork: forkID})
 		}
 	}
