@@ -40,3 +40,15 @@ generator ignores `omitempty` for a type of another package. Each push's entry h
 
 Add it to `ReferenceKind`, give its holder an id with `newHolder`, and say in `isPinUnused` when the leader may remove it. Extents that a version
 sees, as LFS objects would be, then stay for as long as the reference, and forks inherit them with their pin.
+
+## Usage
+
+`Repository.SumUsage` is the one sum that the gateway and the owner compare with the quota, with one term for packs and one for refs. The
+owner checks a batch by applying its change to a copy of the record, with the function that the catalog uses. LFS adds a term to both.
+
+The copied bytes remain two sums in the record. The plan was to mark inherited bytes in each pack, and to migrate old forks once. That was dropped:
+
+- The marks would change the databases, the backups and every merge of packs, and give the same number. They cannot recover what old releases did not record.
+- An owner of 06eae7c reads the two sums and their flag during an upgrade, and old logs add to them, so they would stay beside the marks.
+- A restore can bring an old fork back at any time, so the two corrections have to run on demand. They now share one file and one actor method.
+- The record of an old `keep_tags` fork looks like that of any new fork of one. A migration before each first write would cost those a call and a log entry, while the present check runs only before a refusal.

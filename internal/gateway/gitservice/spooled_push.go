@@ -120,10 +120,9 @@ func (p *spooledPush) appendBytes(data []byte) error {
 }
 
 func (p *spooledPush) receivePack(ctx context.Context, body io.Reader) error {
-	credited := *p.repository
-	credited.CopiedBytes += credited.GetMaxUncreditedBytes() // The owner checks the exact credit.
+	usedBytes := p.repository.SumUsage(0) - p.repository.GetMaxUncreditedBytes() // The owner checks the exact sum.
 	for buffer := make([]byte, slowReadBytes); ; {
-		if err := shardapi.CheckQuota(&credited, p.MaxRepositoryBytes, p.size); err != nil {
+		if err := shardapi.CheckQuota(p.repository, p.MaxRepositoryBytes, usedBytes, p.size); err != nil {
 			return err
 		}
 		if p.push == nil && !p.isSlow && p.size >= minOverlapBytes {

@@ -118,12 +118,7 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 	c.recordEpoch(state)
 	state.EffectID = change.EffectID
 	state.AdoptSettings(change)
-	repository.SizeBytes = change.SizeBytes
-	if change.HasSeparateRefCredit && repository.CopiedBytes == 0 {
-		repository.HasSeparateRefCredit = true
-	}
-	repository.CopiedBytes += change.CopiedBytes
-	repository.CopiedRefBytes += change.CopiedRefBytes
+	repository.UpdateUsage(change)
 	if change.CopiedTargets != nil {
 		repository.CopiedTargets = model.MergeTargetLists(model.MaxCopiedTargets, repository.CopiedTargets, change.CopiedTargets)
 	}

@@ -2,8 +2,8 @@ package catalog
 
 import "gitfleet/internal/model"
 
-// This file has the differences with which the commands of released cluster versions apply to references. A log may
-// still have such commands, and every replica must derive the same rows from them, whichever release it runs.
+// This file has the differences with which the commands of released cluster versions apply to references and usage.
+// A log may still have such commands, and replicas of every release must derive the same rows from them.
 
 // storesReferenceRow is false for the kinds that were only counted before cluster version 5. Such a reference needs
 // no migration: its holder removes it within the retention of unreachable objects, or the lifetime of an import.
@@ -25,3 +25,12 @@ func (c *Catalog) importsVersionsOfOneSeq() bool { return c.version >= model.Clu
 
 // claimsSeveralVersions reports whether a claim can add a version to a fork's existing pin.
 func (c *Catalog) claimsSeveralVersions() bool { return c.version >= model.ClusterVersion3 }
+
+// creditCopies records the size of the copies that a flattening made before cluster version 3.
+func (c *Catalog) creditCopies(credit *CopyCredit) {
+	if current, err := c.GetLiveRepository(credit.Repo); err == nil && current.CopiedBytes == 0 {
+		credited := *current
+		credited.CopiedBytes = credit.CopiedBytes
+		c.putRepository(&credited)
+	}
+}

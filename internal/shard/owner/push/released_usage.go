@@ -10,6 +10,24 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
+// This file corrects model.Repository.SumUsage for the forks of earlier releases, which a backup can also bring back.
+
+func (l Leader) measureInherited(repository *model.Repository) (*actorapi.InheritedSizes, error) {
+	return kernel.CallActor(l.Context, l.Leader, repository.State.ID, actorapi.MeasureInherited, &actorapi.ListRefsRequest{Repo: repository.GetActorState()})
+}
+
+// measureUncreditedTags returns the part of refBytes that a keep_tags fork has inherited before cluster version 4.
+func (l Leader) measureUncreditedTags(repository *model.Repository, refBytes int64) (int64, error) {
+	if refBytes == 0 || repository.State.Lineage.TagList == nil || repository.CopiedRefBytes != 0 {
+		return 0, nil
+	}
+	sizes, err := l.measureInherited(repository)
+	if err != nil {
+		return 0, err
+	}
+	return sizes.KeptTagBytes, nil
+}
+
 // creditEarlierCopies precedes batch. It exempts the copies of a flattening before cluster version 3 from the quota,
 // and returns the resulting record. See journal/bugs/quota-of-old-copies.md.
 func (l Leader) creditEarlierCopies(repository *model.Repository, batch []*QueuedWrite) (*model.Repository, error) {
@@ -17,12 +35,12 @@ func (l Leader) creditEarlierCopies(repository *model.Repository, batch []*Queue
 		return repository, nil
 	}
 	id := repository.State.ID
-	packs, err := kernel.CallActor(l.Context, l.Leader, id, actorapi.MeasureCopiedPacks, &actorapi.StageRequest{Repo: repository.GetActorState()})
+	sizes, err := l.measureInherited(repository)
 	if err != nil {
 		return nil, err
 	}
 	// A merge may have added pushes to the copied packs, so the credit is at most the size of the layers that left the lineage.
-	creditBytes := min(packs.CopiedBytes, repository.InheritedBytes-packs.InheritedBytes)
+	creditBytes := min(sizes.CopiedPackBytes, repository.InheritedBytes-sizes.InheritedPackBytes)
 	if creditBytes <= 0 {
 		return repository, nil
 	}
