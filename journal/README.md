@@ -94,6 +94,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The shared Raft log](design/raft-log.md)
 - [The reconnection storm](design/reconnection-storm.md)
 - [Repositories with many refs, and other expensive requests](design/ref-runs.md)
+- [One table of references](design/reference-table.md)
 - [Repository databases](design/repository-database.md)
 - [Listing repositories](design/repository-list.md)
 - [The stages of a slow request](design/request-stages.md)
