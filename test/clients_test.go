@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,16 +74,19 @@ func TestClients_cloneFetchAndPush(t *testing.T) {
 	source.RunGit("tag", "--message=Version 1", "v1", "main~3")
 	cluster.Nodes[0].CreateRepository("clients/baseline")
 	source.RunGit("push", "--mirror", cluster.Nodes[0].GetRemote("clients/baseline"))
+	proxy := cluster.StartProxy(t, cluster.ListURLs())
 
 	for _, client := range clientNames {
-		for _, cloneOperation := range []string{"clone", "shallow-clone"} {
-			t.Run(client+"/"+cloneOperation, func(t *testing.T) {
+		for _, variant := range []string{"clone", "shallow-clone", "proxied-clone", "proxied-shallow-clone"} {
+			t.Run(client+"/"+variant, func(t *testing.T) {
 				t.Parallel()
-				name, workTree := client+"/"+cloneOperation, testcluster.NewEmptyDirectory(t)
-				cluster.Nodes[0].ForkRepository("clients/baseline", name)
-				runClient := func(operation string) {
-					gitClient{workTree, client, installation}.runOperation(t, operation, cluster.Nodes[1].GetRemote(name))
+				name, workTree := client+"/"+variant, testcluster.NewEmptyDirectory(t)
+				fork, remote := cluster.Nodes[0].ForkRepository("clients/baseline", name), cluster.Nodes[1].GetRemote(name)
+				cloneOperation, isProxied := strings.CutPrefix(variant, "proxied-")
+				if isProxied {
+					remote = proxy.WithToken(fork.Token).GetRemote(name)
 				}
+				runClient := func(operation string) { gitClient{workTree, client, installation}.runOperation(t, operation, remote) }
 				runClient(cloneOperation)
 				require.Equal(t, source.ResolveID("main").String(), workTree.RunGit("rev-parse", "HEAD"))
 

@@ -36,8 +36,17 @@ func (c gitClient) tryPush(t *testing.T, remote string) (output string, err erro
 // Each client pushes a commit twice. The response to each push is lost after another token has undone it.
 func TestClients_repeatAnUndonePushButNeverApplyItsCopy(t *testing.T) {
 	t.Parallel()
+	repeatUndonePushes(t, testcluster.Start(t, testcluster.Options{NodeCount: 1}).Nodes[0])
+}
+
+func TestClients_repeatAnUndonePushThroughAProxyButNeverApplyItsCopy(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+	repeatUndonePushes(t, cluster.StartProxy(t, cluster.ListURLs()).Node)
+}
+
+func repeatUndonePushes(t *testing.T, node *testcluster.Node) {
 	installation := findClientInstallation(t)
-	node := testcluster.Start(t, testcluster.Options{NodeCount: 1}).Nodes[0]
 	for _, name := range append([]string{"jgit"}, clientNames...) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

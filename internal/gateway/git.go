@@ -38,7 +38,9 @@ func (s *Server) serveGit(writer http.ResponseWriter, httpRequest *http.Request,
 		request:  smarthttp.ParseHead(httpRequest, operation, name), response: smarthttp.NewResponse(writer),
 	}
 	ctx, request, response := &c.timeline, &c.request, &c.response
-	request.Tunnel, _ = writer.(*tunnel.Exchange)
+	if exchange, isTunneled := writer.(*tunnel.Exchange); isTunneled {
+		request.SetTunnel(exchange)
+	}
 	if operation == smarthttp.Push || operation == smarthttp.AdvertisePush {
 		request.Connection = httpserver.GetConnectionState[smarthttp.Connection](writer)
 	}

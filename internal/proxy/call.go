@@ -3,7 +3,6 @@ package proxy
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -50,7 +49,8 @@ type call struct {
 	// isRepeatable is set if an interrupted transmission can be followed by another.
 	isRepeatable bool
 	// attempt is the only attempt of a Git push that may be applied, or nil.
-	attempt *model.Attempt
+	attempt         *model.Attempt
+	hasTransferSlot bool
 
 	// link is that of the last transmission, and avoided that of the last failure of a node.
 	link, avoided     *link
@@ -58,21 +58,6 @@ type call struct {
 	backoff           wait.Backoff
 	interruptionCount int
 }
-
-// outcome classifies a transmission.
-type outcome uint8
-
-const (
-	// answered is a complete response other than the following.
-	answered outcome = iota
-	// unavailable and overloaded guarantee that the transmission was not applied.
-	unavailable
-	overloaded
-	// interrupted may have been applied, or may be later.
-	interrupted
-	// abandoned is interrupted by the client, or by a response that does not continue what the client has.
-	abandoned
-)
 
 func (p *proxy) newCall(writer http.ResponseWriter, request *http.Request, name string, isGit bool) *call {
 	c := &call{
@@ -134,114 +119,6 @@ func (b *clientBody) Read(buffer []byte) (int, error) {
 	return b.request.Body.Read(buffer)
 }
 
-// selectLink sets c.link and the fields of the head that depend on it.
-func (c *call) selectLink() (err error) {
-	if c.link, err = c.pool.selectLink(c.ctx, c.name, c.avoided); err == nil && c.name != "" {
-		c.head.Shard = model.FindShard(c.name, c.link.shardCount)
-	}
-	return err
-}
-
-// transmit sends head and body on c.link, and passes the response to output. The error describes any outcome but answered.
-func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (outcome, error) {
-	output.discardResponse()
-	stream, err := c.link.OpenStream(c.ctx)
-	if err != nil {
-		return unavailable, c.describeFailure(err)
-	}
-	defer stream.Release()
-	stream.SetMovable(c.isRepeatable)
-	head.RecoveryID = c.pool.pin.getRecoveryID()
-	buffer := copyBuffers.Get().(*[tunnel.MaxDataBytes]byte)
-	defer copyBuffers.Put(buffer)
-	if err := sendRequest(stream, head, body, buffer[:]); err != nil && !errors.Is(err, io.EOF) {
-		return interrupted, c.describeFailure(err)
-	}
-	for frame := (tunnel.Frame{Data: buffer[:0]}); !frame.IsLast; {
-		if err := stream.Receive(&frame); err != nil {
-			return interrupted, c.describeFailure(err)
-		}
-		if frame.Attempt != nil {
-			c.attempt = frame.Attempt
-			_ = stream.Send(&frame) // Receive fails too if this does.
-			continue
-		}
-		if response := frame.Response; response != nil {
-			if response.IsForeign {
-				c.link.Close()
-				return unavailable, c.describeFailure(errForeignNode)
-			}
-			if !c.pool.pin.acceptResponse(head.RecoveryID, response.RecoveryID) {
-				return interrupted, c.describeFailure(errors.New("a forced recovery has happened during the request"))
-			}
-			stream.SetMovable(false)
-			c.recordRoute(response)
-			output.beginResponse(response)
-		}
-		if frame.IsFlushed && !output.isGit && c.request.Method == http.MethodGet && c.isRepeatable {
-			// A repeated feed would skip or repeat events. Its client continues from a cursor.
-			c.isRepeatable = false
-			stream.MarkAsFeed()
-			defer context.AfterFunc(c.stopping, stream.Cancel)()
-		}
-		if err := output.addFrame(&frame); err != nil {
-			return abandoned, err
-		}
-	}
-	switch statusCode := output.head.StatusCode; statusCode {
-	case http.StatusTooManyRequests:
-		return overloaded, c.describeFailure(output.describeResponse())
-	case http.StatusServiceUnavailable:
-		return unavailable, c.describeFailure(output.describeResponse())
-	case http.StatusGatewayTimeout:
-		return interrupted, c.describeFailure(output.describeResponse())
-	}
-	return answered, nil
-}
-
-func sendRequest(stream *tunnel.Stream, head *tunnel.RequestHead, body *spool, buffer []byte) error {
-	reader, unsentBytes := body.newReader(), body.getSize()
-	for frame := (tunnel.Frame{Request: head}); !frame.IsLast; frame.Request = nil {
-		frame.Data = buffer[:min(unsentBytes, int64(len(buffer)))]
-		if _, err := io.ReadFull(reader, frame.Data); err != nil {
-			return err
-		}
-		unsentBytes -= int64(len(frame.Data))
-		frame.IsLast = unsentBytes == 0
-		if err := stream.Send(&frame); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *call) recordRoute(response *tunnel.ResponseHead) {
-	if c.head.Shard == 0 {
-		return
-	}
-	if response.StatusCode < http.StatusInternalServerError {
-		c.pool.updateRoute(c.head.Shard, c.link, response)
-	}
-	if response.OwnerURL == "" {
-		c.metrics.directRequests.Inc()
-	} else {
-		c.metrics.forwardedRequests.Inc()
-	}
-}
-
-func (c *call) describeFailure(err error) error {
-	return fmt.Errorf("node %s: %w", c.link.nodeURL, err)
-}
-
-// transmitRequest sends the client's request once.
-func (c *call) transmitRequest() (outcome, error) {
-	if err := c.selectLink(); err != nil {
-		c.relay.discardResponse()
-		return unavailable, err
-	}
-	return c.transmit(&c.head, &c.body, &c.relay)
-}
-
 // waitToRetry reports whether another transmission may follow one that ended with failure.
 func (c *call) waitToRetry(failure outcome) bool {
 	if c.retryDeadline.IsZero() {
@@ -291,7 +168,7 @@ func (c *call) sendResponse() {
 
 // sendRefusal ends a request that was not applied, and whose last transmission ended with failure and err.
 func (c *call) sendRefusal(failure outcome, err error) {
-	if (failure == overloaded || failure == unavailable) && c.relay.head != nil && c.relay.sentHead == nil {
+	if (failure == overloaded || failure == unavailable) && c.relay.head != nil && c.relay.sentHead == nil && !c.mayBeCopy() {
 		c.metrics.failures.WithLabelValues(string(status.Unavailable)).Inc()
 		c.sendResponse()
 	} else {
@@ -304,7 +181,13 @@ func (c *call) sendUnknownOutcome(err error) {
 	c.sendError(status.Errorf(status.OutcomeUnknown, "the outcome is unknown: the request may be applied, also later: %v", err))
 }
 
+// mayBeCopy reports whether the client may have sent this push before, so that its refusal proves nothing.
+func (c *call) mayBeCopy() bool { return c.head.MayBeResent && c.request.Method == http.MethodPost }
+
 func (c *call) sendError(err error) {
+	if status.GetCode(err) == status.Unavailable && c.mayBeCopy() {
+		err = status.Errorf(status.OutcomeUnknown, "the cluster is unavailable, and this push may have been resent, so its outcome is unknown")
+	}
 	c.metrics.failures.WithLabelValues(string(status.GetCode(err))).Inc()
 	if c.ctx.Err() == nil && c.stopping.Err() == nil && failureLogLimiter.Allow() {
 		slog.Warn("request failed", "method", c.request.Method, "path", auth.RedactTokens(c.request.URL.Path), "error", auth.RedactTokens(err.Error()))

@@ -69,7 +69,7 @@ func (p *proxy) serveGit(writer http.ResponseWriter, request *http.Request, oper
 	// Git sends a flush packet before a chunked request, in some versions without credentials. The node accepts that.
 	if request.Header.Get("Authorization") == "" && (!isPost || request.ContentLength != int64(len(pktline.FlushPacket))) {
 		fields := challengeFields
-		if operation == smarthttp.Push { // See push.go.
+		if operation == smarthttp.Push { // See resend.go.
 			fields = append([]httpserver.Field{{Name: "Connection", Value: "close"}}, fields...)
 		}
 		sendLocalResponse(writer, http.StatusUnauthorized, fields, challengeBody)
@@ -89,6 +89,7 @@ func (p *proxy) serveGit(writer http.ResponseWriter, request *http.Request, oper
 	c := p.newCall(writer, request, name, true)
 	defer c.release()
 	c.relay.closesConnection = operation == smarthttp.Push || operation == smarthttp.AdvertisePush
+	c.head.MayBeResent = c.relay.closesConnection && mayResendPush(request)
 	c.head.StartsCommand, started.key = operation == smarthttp.Fetch && started.key == key, 0
 	if err := c.receiveBody(); err != nil {
 		c.sendError(err)
@@ -104,7 +105,7 @@ func (p *proxy) serveGit(writer http.ResponseWriter, request *http.Request, oper
 	switch response := &c.relay; {
 	case response.head.StatusCode != http.StatusOK:
 	case operation == smarthttp.AdvertisePush:
-		p.pushPermits.addPermit(key, request)
+		p.pushLog.addAdvertisement(key)
 	case c.head.StartsCommand:
 		p.capabilities.addEntry(key, started.capabilities)
 	case mayReuse && findField(response.head, tunnel.ReusableField) != "" && response.held.file == nil && response.sentHead == nil:

@@ -28,8 +28,9 @@ import (
 
 const (
 	// MemoryLimitBytes is the soft limit of the Go runtime, which keeps the process below 128 MB.
-	MemoryLimitBytes     = 96 << 20
-	maxClientConnections = 2048
+	MemoryLimitBytes     = 80 << 20
+	maxClientConnections = 1024
+	maxTransferCount     = 48
 	stallTimeout         = time.Minute
 	idleTimeout          = 16 * time.Minute
 	shutdownTimeout      = time.Minute
@@ -60,11 +61,12 @@ type proxy struct {
 	pool         *pool
 	spools       *spoolBudget
 	capabilities *capabilityCache
-	pushPermits  *pushPermits
+	pushLog      *pushLog
 	retries      *rate.Limiter
-	// streamingSlots limits the responses that advance at the pace of their clients. Each fills a window of its stream.
-	streamingSlots *semaphore.Weighted
-	metrics        *metrics
+	// transferSlots limits the large bodies in transit, each of which can fill the window of its stream.
+	// streamingSlots limits those of them that advance at the pace of their clients. The others are spooled to their end.
+	transferSlots, streamingSlots *semaphore.Weighted
+	metrics                       *metrics
 	// stopping ends the feeds, which would delay a shutdown.
 	stopping context.Context
 }
@@ -84,15 +86,16 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	p := &proxy{
-		config: config, spools: newSpoolBudget(config.StateDirectory, config.MaxSpoolBytes), capabilities: newCapabilityCache(), pushPermits: newPushPermits(),
-		retries: rate.NewLimiter(retryRate, 2*retryRate), streamingSlots: semaphore.NewWeighted(maxStreamingCount), stopping: ctx,
+		config: config, spools: newSpoolBudget(config.StateDirectory, config.MaxSpoolBytes), capabilities: newCapabilityCache(), pushLog: newPushLog(),
+		retries: rate.NewLimiter(retryRate, 2*retryRate), stopping: ctx,
+		transferSlots: semaphore.NewWeighted(maxTransferCount), streamingSlots: semaphore.NewWeighted(maxTransferCount / 2),
 	}
 	p.pool = startPool(seeds, roots, config.IsDirect, pinned)
 	defer p.pool.stop()
 	p.metrics = newMetrics(p.pool, p.spools)
 	server := httpserver.New(httpserver.Config{
 		Handler: p, StallTimeout: stallTimeout, IdleTimeout: idleTimeout, MaxConnections: min(maxClientConnections, connlimit.GetClientLimit()),
-		EvictionResponse: func(*http.Request, bool) []byte { return evictionResponse }, EvictionGrace: time.Second,
+		EvictionResponse: encodeEvictionResponse, EvictionGrace: time.Second,
 	})
 	go server.Serve(listener)
 	slog.Info("proxy started", "url", "http://"+listener.Addr().String(), "cluster_urls", config.URLs)

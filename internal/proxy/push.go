@@ -10,9 +10,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
-	"sync"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/git/protocol"
@@ -22,60 +19,14 @@ import (
 
 // A push is applied at most once, and its client learns its outcome or that this is unknown.
 //
-// Between proxy and cluster: a node starts only attempts that the proxy knows, and a new one only if no earlier one can be
+// A node starts only attempts that the proxy knows, and a new one only if no earlier one can be
 // applied. After an interruption, the proxy has any node resolve the last attempt. That returns the result which
 // committed with the push, or commits that the attempt is never applied. Only then is the push sent again.
-//
-// Between client and proxy: libcurl resends a POST if a reused connection closes without a response, so every response
-// to a push or its advertisement closes the connection. JGit resends on any connection, so it needs a pushPermits entry.
-
-// maxPermitCount is the number of pairs of a repository and a token with an unused permit.
-const maxPermitCount = 1 << 12
-
-var errNoPermit = errors.New("JGit may have resent this push, because the proxy has served no advertisement for it; fetch, and push again if needed")
-
-// pushPermits lets JGit send one push for each advertisement that this process has served.
-type pushPermits struct {
-	mutex  sync.Mutex
-	counts *simplelru.LRU[clientKey, int]
-}
-
-func newPushPermits() *pushPermits {
-	counts, _ := simplelru.NewLRU[clientKey, int](maxPermitCount, nil) // It fails only for a size below 1.
-	return &pushPermits{counts: counts}
-}
-
-func needsPermit(request *http.Request) bool { return strings.HasPrefix(request.UserAgent(), "JGit/") }
-
-func (p *pushPermits) addPermit(key clientKey, request *http.Request) {
-	if needsPermit(request) {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		count, _ := p.counts.Get(key)
-		p.counts.Add(key, count+1)
-	}
-}
-
-// takePermit reports whether the push in request may be forwarded.
-func (p *pushPermits) takePermit(key clientKey, request *http.Request) bool {
-	if !needsPermit(request) {
-		return true
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	count, found := p.counts.Get(key)
-	if count > 1 {
-		p.counts.Add(key, count-1)
-	} else {
-		p.counts.Remove(key)
-	}
-	return found
-}
 
 func (c *call) forwardPush(key clientKey) {
 	c.relay.isPush = true
-	if !c.pushPermits.takePermit(key, c.request) {
-		c.sendUnknownOutcome(errNoPermit)
+	if !c.head.MayBeResent && isGitClient(c.request) && !c.pushLog.addPush(key, &c.body) {
+		c.sendUnknownOutcome(errResentPush)
 		return
 	}
 	for {

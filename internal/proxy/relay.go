@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -14,28 +13,20 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"gitfleet/api"
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/proxy/tunnel"
-	"gitfleet/internal/support/status"
 )
 
 const (
 	// A response is held back until it is complete, has maxHeldBytes, or has taken maxHoldTime.
 	maxHeldBytes = 64 << 20
 	maxHoldTime  = 2 * time.Second
-	// While maxStreamingCount responses are past that point, further ones are spooled to their end.
-	maxStreamingCount = 96
 )
 
 var (
 	errResponseChanged = errors.New("the repeated response differs from the part that the client has")
 	hashSeed           = maphash.MakeSeed()
-
-	evictionBody     = encodeRESTError(status.Errorf(status.Overloaded, "the proxy has too many connections; nothing was applied, retry the request"))
-	evictionResponse = fmt.Appendf(nil, "HTTP/1.1 429 Too Many Requests\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
-		"Retry-After: 1\r\nConnection: close\r\n\r\n%s", len(evictionBody), evictionBody)
 )
 
 // relay gives a client one response, whichever transmission of its request completes it.
@@ -183,42 +174,6 @@ func (r *relay) describeResponse() error {
 	const maxTextBytes = 1000
 	text, _ := io.ReadAll(io.LimitReader(r.held.newReader(), maxTextBytes)) // The status suffices.
 	return fmt.Errorf("HTTP %d: %s", r.head.StatusCode, strings.TrimSpace(string(text)))
-}
-
-// sendError answers with an error of the proxy. It aborts a response that has begun, unless Git can display err in it.
-func (r *relay) sendError(err error) {
-	message := "gitfleet proxy: " + err.Error() + "\n"
-	if r.sentHead != nil {
-		if !r.isPush || r.sentBytes > 0 {
-			panic(http.ErrAbortHandler)
-		}
-		_, _ = r.writer.Write(pktline.AppendFlush(pktline.AppendBand(nil, pktline.ErrorBand, []byte(message)))) // The client is gone if this fails.
-		return
-	}
-	header, body := r.writer.Header(), []byte(message)
-	if header.Set("Content-Type", "text/plain; charset=utf-8"); !r.isGit {
-		header.Set("Content-Type", "application/json")
-		body = encodeRESTError(err)
-	}
-	header.Set("Connection", "close")
-	switch status.GetCode(err) {
-	case status.Invalid:
-		r.writer.WriteHeader(http.StatusBadRequest)
-	case status.Unavailable:
-		header.Set("Retry-After", "1")
-		r.writer.WriteHeader(http.StatusServiceUnavailable)
-	default:
-		r.writer.WriteHeader(http.StatusGatewayTimeout)
-	}
-	_, _ = r.writer.Write(body) // The client is gone if this fails.
-}
-
-func encodeRESTError(err error) []byte {
-	code := status.GetCode(err)
-	body, _ := json.Marshal(api.ErrorResponse{Error: api.Error{ // Every api.ErrorResponse has an encoding.
-		Code: string(code), Message: "gitfleet proxy: " + err.Error(), Retryable: code == status.Unavailable || code == status.Overloaded,
-	}})
-	return body
 }
 
 func findField(head *tunnel.ResponseHead, name string) string {

@@ -61,8 +61,10 @@ A push that is wholly rejected writes nothing. Its resolution commits an abort, 
 REST writes are rare and use their idempotency keys. Only a success is recorded there. After an interruption, a delayed first transmission could still
 be applied after a rejected second one, so that rejection is reported as "unknown".
 
-The hop from git to the proxy can duplicate a push only if the proxy restarts. The proxy closes the connection after the advertisement, which costs little on loopback, and libcurl
-resends only on a reused one. JGit resends on any, so each of its pushes uses up an advertisement of the same process. A copy still passes if the same token advertises in between.
+The hop from git to the proxy could duplicate a push too. The proxy closes the connection after the advertisement, which costs little on loopback, and libcurl
+resends only on a reused one. I first thought that this sufficed. The fault workload puts an HTTP proxy in front, which hides the close, and JGit resends on any connection.
+Both now get the cluster's [stamps](push-stamps.md) as well. An HTTP proxy that adds no header cannot be recognized, so every push needs an advertisement
+after the last identical push. A copy through such a proxy still passes if the same token advertises between the two transmissions.
 
 ## Two requests for a fetch
 

@@ -40,10 +40,13 @@ type harness struct {
 	// members are the nodes that have not been removed.
 	members []*testcluster.Node
 	// proxies is indexed like cluster.Nodes.
-	proxies   []net.Listener
-	load      *workload.Workload
-	stopLoad  func()
-	startedAt time.Time
+	proxies []net.Listener
+	// hostProxies are processes of `gitfleet proxy`. If there are any, they carry the load.
+	hostProxies []*testcluster.Proxy
+	tunnels     tunnelRelay
+	load        *workload.Workload
+	stopLoad    func()
+	startedAt   time.Time
 	// damaged is the node that may hold corrupt files which nothing has read yet, or nil. Until
 	// it is emptied, no other disk is damaged.
 	damaged       *testcluster.Node
@@ -51,6 +54,10 @@ type harness struct {
 }
 
 func startHarness(t *testing.T, seed uint64) *harness {
+	return startHarnessWithProxies(t, seed, *hostProxyCount)
+}
+
+func startHarnessWithProxies(t *testing.T, seed uint64, proxyCount int) *harness {
 	h := &harness{t: t, random: rand.New(rand.NewPCG(seed, seed)), network: newNetwork(t), failoverTimes: map[string][]time.Duration{}}
 	for range *nodeCount {
 		h.proxies = append(h.proxies, listenOnLoopback(t))
@@ -61,6 +68,7 @@ func startHarness(t *testing.T, seed uint64) *harness {
 	})
 	h.members = slices.Clone(h.cluster.Nodes)
 	h.registerProcesses()
+	h.startHostProxies(proxyCount)
 	h.startedAt = time.Now()
 	h.startLoad(seed)
 	t.Cleanup(h.saveArtifacts(t.ArtifactDir()))
@@ -137,6 +145,12 @@ func (h *harness) reportMissingFault(format string, arguments ...any) {
 }
 
 func (h *harness) listURLs() (urls []string) {
+	for _, proxy := range h.hostProxies {
+		urls = append(urls, proxy.URL)
+	}
+	if len(urls) > 0 {
+		return urls
+	}
 	for _, node := range h.members {
 		urls = append(urls, node.URL)
 	}

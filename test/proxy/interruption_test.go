@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/git/pktline"
+	"gitfleet/test/lossyproxy"
 	"gitfleet/test/testcluster"
 )
 
@@ -98,19 +100,36 @@ func TestProxy_hidesAnInterruption(t *testing.T) {
 		require.Equal(t, http.StatusGatewayTimeout, response.StatusCode)
 		require.Contains(t, string(response.Body), "outcome_unknown")
 	})
-	t.Run("a client cannot resend a push", func(t *testing.T) {
-		const path = "/agents/created.git/"
-		send := func(method, path string, body any, userAgent string) *testcluster.Response {
-			response, err := proxy.TrySend(method, path, body, http.Header{"User-Agent": {userAgent}})
+	for name, addsHeader := range map[string]bool{"forwarded": true, "transparent": false} {
+		t.Run("a push that git resends through a "+name+" HTTP proxy is not applied twice", func(t *testing.T) {
+			a := startAgent(t, proxy, "resent/"+name)
+			front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+				if request.Out.URL.Scheme, request.Out.URL.Host = "http", getAddress(proxy.Node); addsHeader {
+					request.SetXForwarded()
+				}
+			}})
+			defer front.Close()
+			lossy, err := lossyproxy.Start(front.Listener.Addr().String())
 			require.NoError(t, err)
-			return response
-		}
-		require.Equal(t, http.StatusOK, send(http.MethodGet, path+"info/refs?service=git-receive-pack", nil, "JGit/6").StatusCode)
-		for _, expected := range []int{http.StatusOK, http.StatusGatewayTimeout} {
-			require.Equal(t, expected, send(http.MethodPost, path+"git-receive-pack", pktline.FlushPacket, "JGit/6").StatusCode)
-		}
-		a := startAgent(t, proxy, "agents/resent")
+			defer lossy.Close()
+			tip := a.CommitFile("file", []byte("content"))
+			lossy.LoseNextReport(func() {
+				if assert.NoError(t, rewind(a)); addsHeader {
+					_, err := a.TryGit("push", "--dry-run")
+					assert.NoError(t, err)
+				}
+			})
+			remote := testcluster.NewClient(t, "http://"+lossy.Address, a.repository.Token).GetRemote(a.repository.Name)
+			_, err = a.TryGit("push", remote, "main")
+			require.Regexp(t, "504|may have arrived twice", err)
+			require.Equal(t, a.firstCommit, a.readTip("origin"))
+			a.RunGit("push", remote, "main")
+			require.Equal(t, tip, a.readTip("origin"))
+		})
+	}
+	t.Run("git cannot resend a push", func(t *testing.T) {
+		a := startAgent(t, proxy, "resent/direct")
 		a.CommitFile("file", []byte("content"))
-		require.Regexp(t, `(?s)Connection: close.*POST /agents/resent`, a.TraceGit("push"), "libcurl resends only on a reused connection")
+		require.Regexp(t, `(?s)Connection: close.*POST /resent/direct`, a.TraceGit("push"), "libcurl resends only on a reused connection")
 	})
 }

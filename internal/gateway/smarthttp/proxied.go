@@ -13,7 +13,7 @@ import (
 )
 
 // `gitfleet proxy` answers the challenge itself, and resolves a push instead of resending it. So its requests
-// need no stamp and no redirect.
+// need no stamp and no redirect, unless its own client can resend them.
 
 // sentOnce is the gitservice.Delivery of a push from a proxy.
 type sentOnce struct{}
@@ -23,6 +23,14 @@ func (sentOnce) MayBeResent() bool { return false }
 func (sentOnce) IdentifyPush(_ *protocol.PushRequest, request *shardapi.PushRequest) {
 	request.IsSentOnce = true
 }
+
+// SetTunnel precedes ClassifyPush for a request from `gitfleet proxy`.
+func (r *Request) SetTunnel(exchange *tunnel.Exchange) {
+	r.Tunnel, r.isForwarded = exchange, exchange.Head.MayBeResent && !exchange.Head.ResolvesAttempt
+}
+
+// isSentOnce reports whether the push that r is, or that follows it, cannot arrive twice.
+func (r *Request) isSentOnce() bool { return r.Tunnel != nil && !r.isForwarded }
 
 // serveProxied is the operation of an admitted request that has Request.Tunnel.
 func (r *Request) serveProxied(ctx context.Context, call *gitservice.Call, response *Response) (isServed bool, err error) {
@@ -35,7 +43,11 @@ func (r *Request) serveProxied(ctx context.Context, call *gitservice.Call, respo
 	case r.Operation == Push && head.ResolvesAttempt:
 		return true, resolvePush(ctx, call, head, response)
 	case r.Operation == Push:
-		return true, call.ReceivePack(shardapi.WithAttemptSource(ctx, r.Tunnel), sentOnce{}, r.Input, response)
+		var delivery gitservice.Delivery = sentOnce{}
+		if !r.isSentOnce() {
+			delivery, r.directory = r, call.Directory
+		}
+		return true, call.ReceivePack(shardapi.WithAttemptSource(ctx, r.Tunnel), delivery, r.Input, response)
 	}
 	return false, nil
 }

@@ -75,7 +75,7 @@ func isBesideRelease06eae7c(directory model.Directory) bool {
 
 // ClassifyPush must precede Serve. It decides whether r may be a later transmission of a push.
 func (r *Request) ClassifyPush() {
-	if r.Operation != Push || r.authorization == "" || r.Tunnel != nil {
+	if r.Operation != Push || r.authorization == "" || r.isSentOnce() {
 		return
 	}
 	if !r.isForwarded {

@@ -91,7 +91,7 @@ func (r *Request) Serve(ctx context.Context, service *gitservice.Service, call *
 // advertisePush redirects a client that could repeat a push to a URL with a stamp.
 func (r *Request) advertisePush(ctx context.Context, call *gitservice.Call, response *Response) error {
 	closesConnection := isBesideRelease06eae7c(call.Directory)
-	advertisement, err := call.ReadPushAdvertisement(ctx, &shardapi.PushClient{IsForwarded: r.isForwarded, IsStamped: !r.stamp.IsZero() || r.Tunnel != nil, EchoesTag: echoesTag(r.userAgent)})
+	advertisement, err := call.ReadPushAdvertisement(ctx, &shardapi.PushClient{IsForwarded: r.isForwarded, IsStamped: !r.stamp.IsZero() || r.isSentOnce(), EchoesTag: echoesTag(r.userAgent)})
 	if err != nil {
 		return err
 	}

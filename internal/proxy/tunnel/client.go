@@ -109,7 +109,7 @@ func newClient(conn net.Conn) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///node",
 		grpc.WithContextDialer(takeConn), grpc.WithTransportCredentials(insecure.NewCredentials()), // conn is encrypted already.
 		grpc.WithDisableRetry(), grpc.WithIdleTimeout(0), grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval}),
-		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithStaticStreamWindowSize(responseWindowBytes), grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithReadBufferSize(0), grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxFrameBytes)),
 	)

@@ -1,6 +1,8 @@
 package tunnel
 
 import (
+	"sync"
+
 	"google.golang.org/grpc/mem"
 )
 
@@ -19,36 +21,52 @@ const (
 	MaxDataBytes = 32 << 10
 	// maxFrameBytes leaves room for the largest head that httpserver accepts.
 	maxFrameBytes = 128 << 10
-	// streamWindowBytes may be in transit or unread on each stream.
-	streamWindowBytes = 256 << 10
+	// requestWindowBytes and responseWindowBytes may be in transit or unread on each stream.
+	requestWindowBytes  = 256 << 10
+	responseWindowBytes = 512 << 10
 	// connectionWindowBytes bounds only what is in transit. It is large so that updates are rare.
 	connectionWindowBytes = 4 << 20
 	writeBufferBytes      = 128 << 10
 	maxStreamCount        = 4096
 )
 
+// framePool implements mem.BufferPool. gRPC's own would clear a buffer of 1 MiB for each full frame.
+type framePool struct{}
+
+const pooledFrameBytes = MaxDataBytes + 2<<10
+
+var frameBuffers = sync.Pool{New: func() any { return new(make([]byte, pooledFrameBytes)) }}
+
+func (framePool) Get(length int) *[]byte {
+	if length < MaxDataBytes/4 || length > pooledFrameBytes {
+		return new(make([]byte, length))
+	}
+	buffer := frameBuffers.Get().(*[]byte)
+	*buffer = (*buffer)[:length]
+	return buffer
+}
+
+func (framePool) Put(buffer *[]byte) {
+	if cap(*buffer) == pooledFrameBytes {
+		frameBuffers.Put(buffer)
+	}
+}
+
 // codec implements encoding.CodecV2 for a *Frame.
 type codec struct{}
 
 func (codec) Name() string { return "msgp" }
 
-func (codec) Marshal(message any) (mem.BufferSlice, error) {
+func (codec) Marshal(message any) (_ mem.BufferSlice, err error) {
 	frame := message.(*Frame)
-	size := frame.Msgsize()
-	if size < MaxDataBytes/4 {
-		encoded, err := frame.MarshalMsg(make([]byte, 0, size))
-		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
-	}
-	pool := mem.DefaultBufferPool()
-	buffer := pool.Get(size)
-	var err error
+	buffer := framePool{}.Get(frame.Msgsize())
 	*buffer, err = frame.MarshalMsg((*buffer)[:0])
-	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, err
+	return mem.BufferSlice{mem.NewBuffer(buffer, framePool{})}, err
 }
 
 // Unmarshal reuses the memory of Frame.Data.
 func (codec) Unmarshal(data mem.BufferSlice, message any) error {
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(framePool{})
 	defer buffer.Free()
 	frame := message.(*Frame)
 	*frame = Frame{Data: frame.Data[:0]}

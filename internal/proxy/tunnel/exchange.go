@@ -45,6 +45,7 @@ type Exchange struct {
 
 	response                   ResponseHead
 	isHeadComplete, isHeadSent bool
+	hasRoom                    bool
 	output                     []byte
 	// sendMutex is needed because the goroutine of a push may propose an attempt during a keepalive.
 	sendMutex sync.Mutex
@@ -173,7 +174,7 @@ func (e *Exchange) Write(data []byte) (int, error) {
 	e.WriteHeader(http.StatusOK)
 	for rest := data; len(rest) > 0; {
 		if len(e.output) == MaxDataBytes {
-			if err := e.sendFrame(e.takeOutput()); err != nil {
+			if err := e.sendFullFrame(); err != nil {
 				return 0, err
 			}
 		}
@@ -181,6 +182,15 @@ func (e *Exchange) Write(data []byte) (int, error) {
 		e.output, rest = append(e.output, rest[:count]...), rest[count:]
 	}
 	return len(data), nil
+}
+
+func (e *Exchange) sendFullFrame() error {
+	frame := e.takeOutput()
+	frame.AwaitsRoom, e.hasRoom = !e.hasRoom && e.input.IsLast, true
+	if err := e.sendFrame(frame); err != nil || !frame.AwaitsRoom {
+		return err
+	}
+	return e.stream.waitForProxy(e.stream.RecvMsg, new(Frame))
 }
 
 // FlushError implements http.ResponseController.Flush.

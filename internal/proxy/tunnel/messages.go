@@ -23,6 +23,9 @@ type Frame struct {
 	IsLast bool `msg:"l,omitempty"`
 	// IsFlushed is set if the client waits for Data.
 	IsFlushed bool `msg:"f,omitempty"`
+	// AwaitsRoom is set in the first full frame of a response. The node continues after the proxy has sent an empty
+	// frame, so the proxy can limit the responses that may each fill a window.
+	AwaitsRoom bool `msg:"w,omitempty"`
 	// EndsStream accompanies IsLast if the node has not read the whole request.
 	EndsStream bool `msg:"e,omitempty"`
 	// Attempt is the only field of its frame. The node sends it if no earlier attempt of a push can be applied,
@@ -51,6 +54,8 @@ type RequestHead struct {
 	Shard model.ShardID `msg:"s,omitempty"`
 	// StartsCommand is set for the first POST of a fetch whose advertisement the proxy has answered.
 	StartsCommand bool `msg:"c,omitempty"`
+	// MayBeResent is set for a push and its advertisement if the proxy can receive that push twice.
+	MayBeResent bool `msg:"x,omitempty"`
 	// Attempt is the request id of a Git push. If it is nil, the node proposes one.
 	Attempt *model.Attempt `msg:"a,omitempty"`
 	// ResolvesAttempt asks for the outcome of Attempt instead of a push. The answer is 200 with an encoded

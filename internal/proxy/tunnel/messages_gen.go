@@ -59,8 +59,8 @@ func (z Field) Msgsize() (s int) {
 func (z *Frame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Request == nil {
 		zb0001Len--
@@ -82,13 +82,17 @@ func (z *Frame) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.EndsStream == false {
+	if z.AwaitsRoom == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Attempt == nil {
+	if z.EndsStream == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Attempt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -137,11 +141,16 @@ func (z *Frame) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.IsFlushed)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "w"
+			o = append(o, 0xa1, 0x77)
+			o = msgp.AppendBool(o, z.AwaitsRoom)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "e"
 			o = append(o, 0xa1, 0x65)
 			o = msgp.AppendBool(o, z.EndsStream)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			if z.Attempt == nil {
@@ -244,6 +253,12 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsFlushed")
 				return
 			}
+		case "w":
+			z.AwaitsRoom, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitsRoom")
+				return
+			}
 		case "e":
 			z.EndsStream, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -293,7 +308,7 @@ func (z *Frame) Msgsize() (s int) {
 	} else {
 		s += z.Response.Msgsize()
 	}
-	s += 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
+	s += 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {
@@ -417,8 +432,8 @@ func (z *NodeStatus) Msgsize() (s int) {
 func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.IsProbe == false {
 		zb0001Len--
@@ -436,13 +451,17 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Attempt == nil {
+	if z.MayBeResent == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.ResolvesAttempt == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.ResolvesAttempt == false {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -495,6 +514,11 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.StartsCommand)
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "x"
+			o = append(o, 0xa1, 0x78)
+			o = msgp.AppendBool(o, z.MayBeResent)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			if z.Attempt == nil {
@@ -507,7 +531,7 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendBool(o, z.ResolvesAttempt)
@@ -620,6 +644,12 @@ func (z *RequestHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "StartsCommand")
 				return
 			}
+		case "x":
+			z.MayBeResent, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MayBeResent")
+				return
+			}
 		case "a":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -661,7 +691,7 @@ func (z *RequestHead) Msgsize() (s int) {
 	for za0001 := range z.Fields {
 		s += 1 + msgp.StringPrefixSize + len(z.Fields[za0001].Name) + msgp.StringPrefixSize + len(z.Fields[za0001].Value)
 	}
-	s += 2 + msgp.Int64Size + 2 + msgp.StringPrefixSize + len(z.RecoveryID) + 2 + z.Shard.Msgsize() + 2 + msgp.BoolSize + 2
+	s += 2 + msgp.Int64Size + 2 + msgp.StringPrefixSize + len(z.RecoveryID) + 2 + z.Shard.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {

@@ -52,7 +52,7 @@ func NewServer(node Node, stallTimeout time.Duration) *Server {
 	s.listener = socket.NewChannelListener(s.stopping, &net.TCPAddr{})
 	s.grpc = grpc.NewServer(
 		grpc.ForceServerCodecV2(codec{}), grpc.MaxRecvMsgSize(maxFrameBytes), grpc.MaxConcurrentStreams(maxStreamCount), grpc.MaxHeaderListSize(4<<10),
-		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.StaticStreamWindowSize(requestWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(0), grpc.WriteBufferSize(writeBufferBytes), grpc.ConnectionTimeout(stallTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 4 * keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2}),

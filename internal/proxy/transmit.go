@@ -1,0 +1,160 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/proxy/tunnel"
+)
+
+// outcome classifies a transmission.
+type outcome uint8
+
+const (
+	// answered is a complete response other than the following.
+	answered outcome = iota
+	// unavailable and overloaded guarantee that the transmission was not applied.
+	unavailable
+	overloaded
+	// interrupted may have been applied, or may be later.
+	interrupted
+	// abandoned is interrupted by the client, or by a response that does not continue what the client has.
+	abandoned
+)
+
+// selectLink sets c.link and the fields of the head that depend on it.
+func (c *call) selectLink() (err error) {
+	if c.link, err = c.pool.selectLink(c.ctx, c.name, c.avoided); err == nil && c.name != "" {
+		c.head.Shard = model.FindShard(c.name, c.link.shardCount)
+	}
+	return err
+}
+
+// transmit sends head and body on c.link, and passes the response to output. The error describes any outcome but answered.
+func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (outcome, error) {
+	output.discardResponse()
+	if body.getSize() > tunnel.MaxDataBytes && c.acquireTransferSlot() != nil {
+		return unavailable, c.ctx.Err()
+	}
+	defer c.releaseTransferSlot()
+	stream, err := c.link.OpenStream(c.ctx)
+	if err != nil {
+		return unavailable, c.describeFailure(err)
+	}
+	defer stream.Release()
+	stream.SetMovable(c.isRepeatable)
+	head.RecoveryID = c.pool.pin.getRecoveryID()
+	if err := sendRequest(stream, head, body); err != nil && !errors.Is(err, io.EOF) {
+		return interrupted, c.describeFailure(err)
+	}
+	c.releaseTransferSlot()
+	isFeed := false
+	for frame := new(tunnel.Frame); !frame.IsLast; {
+		if err := stream.Receive(frame); err != nil {
+			return interrupted, c.describeFailure(err)
+		}
+		if frame.Attempt != nil {
+			c.attempt = frame.Attempt
+			_ = stream.Send(frame) // Receive fails too if this does.
+			continue
+		}
+		if response := frame.Response; response != nil {
+			if response.IsForeign {
+				c.link.Close()
+				return unavailable, c.describeFailure(errForeignNode)
+			}
+			if !c.pool.pin.acceptResponse(head.RecoveryID, response.RecoveryID) {
+				return interrupted, c.describeFailure(errors.New("a forced recovery has happened during the request"))
+			}
+			stream.SetMovable(false)
+			c.recordRoute(response)
+			output.beginResponse(response)
+		}
+		if frame.IsFlushed && !output.isGit && c.request.Method == http.MethodGet && c.isRepeatable {
+			// A repeated feed would skip or repeat events. Its client continues from a cursor.
+			c.isRepeatable, isFeed = false, true
+			c.releaseTransferSlot()
+			stream.MarkAsFeed()
+			defer context.AfterFunc(c.stopping, stream.Cancel)()
+		}
+		if err := output.addFrame(frame); err != nil {
+			return abandoned, err
+		}
+		if frame.AwaitsRoom {
+			if frame.Data = nil; !isFeed && c.acquireTransferSlot() != nil {
+				return abandoned, c.ctx.Err()
+			}
+			_ = stream.Send(new(tunnel.Frame)) // Receive fails too if this does.
+		}
+	}
+	switch statusCode := output.head.StatusCode; statusCode {
+	case http.StatusTooManyRequests:
+		return overloaded, c.describeFailure(output.describeResponse())
+	case http.StatusServiceUnavailable:
+		return unavailable, c.describeFailure(output.describeResponse())
+	case http.StatusGatewayTimeout:
+		return interrupted, c.describeFailure(output.describeResponse())
+	}
+	return answered, nil
+}
+
+func (c *call) acquireTransferSlot() error {
+	err := c.transferSlots.Acquire(c.ctx, 1)
+	c.hasTransferSlot = err == nil
+	return err
+}
+
+func (c *call) releaseTransferSlot() {
+	if c.hasTransferSlot {
+		c.transferSlots.Release(1)
+		c.hasTransferSlot = false
+	}
+}
+
+func sendRequest(stream *tunnel.Stream, head *tunnel.RequestHead, body *spool) error {
+	reader, unsentBytes := body.newReader(), body.getSize()
+	buffer := make([]byte, min(unsentBytes, tunnel.MaxDataBytes))
+	for frame := (tunnel.Frame{Request: head}); !frame.IsLast; frame.Request = nil {
+		frame.Data = buffer[:min(unsentBytes, int64(len(buffer)))]
+		if _, err := io.ReadFull(reader, frame.Data); err != nil {
+			return err
+		}
+		unsentBytes -= int64(len(frame.Data))
+		frame.IsLast = unsentBytes == 0
+		if err := stream.Send(&frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *call) recordRoute(response *tunnel.ResponseHead) {
+	if c.head.Shard == 0 {
+		return
+	}
+	if response.StatusCode < http.StatusInternalServerError {
+		c.pool.updateRoute(c.head.Shard, c.link, response)
+	}
+	if response.OwnerURL == "" {
+		c.metrics.directRequests.Inc()
+	} else {
+		c.metrics.forwardedRequests.Inc()
+	}
+}
+
+func (c *call) describeFailure(err error) error {
+	return fmt.Errorf("node %s: %w", c.link.nodeURL, err)
+}
+
+// transmitRequest sends the client's request once.
+func (c *call) transmitRequest() (outcome, error) {
+	if err := c.selectLink(); err != nil {
+		c.relay.discardResponse()
+		return unavailable, err
+	}
+	return c.transmit(&c.head, &c.body, &c.relay)
+}
