@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -73,39 +74,52 @@ type proxy struct {
 
 // Run serves until ctx ends, and then finishes the running requests.
 func Run(ctx context.Context, config Config) error {
-	seeds, roots, err := config.parse()
+	p, err := newProxy(ctx, config)
 	if err != nil {
 		return err
 	}
-	pinned, err := openPin(config.StateDirectory)
-	if err != nil {
-		return err
-	}
+	defer p.pool.stop()
 	listener, err := httpserver.Listen(config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
+	slog.Info("proxy started", "url", "http://"+listener.Addr().String(), "cluster_urls", config.URLs)
+	p.serveClients(listener)
+	return nil
+}
+
+// newProxy starts to connect. The caller stops the pool of the result.
+func newProxy(stopping context.Context, config Config) (*proxy, error) {
+	seeds, roots, err := config.parse()
+	if err != nil {
+		return nil, err
+	}
+	pinned, err := openPin(config.StateDirectory)
+	if err != nil {
+		return nil, err
+	}
 	p := &proxy{
-		config: config, spools: newSpoolBudget(config.StateDirectory, config.MaxSpoolBytes), capabilities: newCapabilityCache(), pushLog: newPushLog(),
-		retries: rate.NewLimiter(retryRate, 2*retryRate), stopping: ctx,
+		config: config, pool: startPool(seeds, roots, config.IsDirect, pinned), spools: newSpoolBudget(config.StateDirectory, config.MaxSpoolBytes),
+		capabilities: newCapabilityCache(), pushLog: newPushLog(), retries: rate.NewLimiter(retryRate, 2*retryRate), stopping: stopping,
 		transferSlots: semaphore.NewWeighted(maxTransferCount), streamingSlots: semaphore.NewWeighted(maxTransferCount / 2),
 	}
-	p.pool = startPool(seeds, roots, config.IsDirect, pinned)
-	defer p.pool.stop()
 	p.metrics = newMetrics(p.pool, p.spools)
+	return p, nil
+}
+
+// serveClients returns once p.stopping has ended and the running requests have finished.
+func (p *proxy) serveClients(listener net.Listener) {
 	server := httpserver.New(httpserver.Config{
 		Handler: p, StallTimeout: stallTimeout, IdleTimeout: idleTimeout, MaxConnections: min(maxClientConnections, connlimit.GetClientLimit()),
 		EvictionResponse: encodeEvictionResponse, EvictionGrace: time.Second,
 	})
 	go server.Serve(listener)
-	slog.Info("proxy started", "url", "http://"+listener.Addr().String(), "cluster_urls", config.URLs)
-	<-ctx.Done()
-	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	<-p.stopping.Done()
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
-	if err := server.Shutdown(shutdownContext); err != nil {
+	if err := server.Shutdown(ctx); err != nil {
 		slog.Warn("aborted running requests", "timeout", shutdownTimeout)
 	}
-	return nil
 }
 
 func (c *Config) parse() (seeds []*url.URL, roots *x509.CertPool, err error) {

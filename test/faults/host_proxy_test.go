@@ -99,7 +99,7 @@ func (h *harness) pauseProxy() {
 	proxy.Resume()
 }
 
-func TestPromisesHoldThroughProxies(t *testing.T) {
+func TestProxies_hideTheLossOfANode(t *testing.T) {
 	h := startHarnessWithProxies(t, *seed, max(*hostProxyCount, 2))
 	h.runLoadFor(2*time.Second, 2*time.Second)
 	h.waitUntilHealthy()
@@ -111,12 +111,13 @@ func TestPromisesHoldThroughProxies(t *testing.T) {
 	permanent, checkedCount := h.load.ListPermanentNames(), 0
 	for _, operation := range h.load.ListOperations() {
 		isProxied := slices.Contains(h.listURLs(), operation.URL)
-		if isProxied && (operation.Kind == history.Read || operation.Kind == history.Push && operation.Key == "" && slices.Contains(permanent, operation.Name)) {
+		isGitPush := operation.Kind == history.Push && !strings.Contains(operation.Error, `{"error":`) // A REST commit is recorded as a push too.
+		if isProxied && (operation.Kind == history.Read || isGitPush && slices.Contains(permanent, operation.Name)) {
 			assert.NotContains(t, []history.Outcome{history.Failed, history.Unknown}, operation.Outcome, "%s", operation)
 			checkedCount++
 		}
 	}
-	h.logf("no fault of a node or a tunnel has failed any of %d Git commands", checkedCount)
+	h.logf("checked the success of %d Git commands", checkedCount)
 	require.NotZero(t, checkedCount)
 
 	h.killProxies()

@@ -1,0 +1,110 @@
+package tunnel_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/proxy/tunnel"
+	"gitfleet/internal/proxy/tunnel/tunneltest"
+	"gitfleet/internal/support/leaktest"
+	"gitfleet/internal/support/propertytest"
+)
+
+func TestMain(m *testing.M) { leaktest.RunTests(m) }
+
+func dialNode(t *testing.T, node tunneltest.Node) *tunnel.Conn {
+	conn, err := tunnel.Dial(t.Context(), node.Start(t), nil)
+	require.NoError(t, err)
+	t.Cleanup(conn.Close)
+	return conn
+}
+
+func sendFrames(t *testing.T, conn *tunnel.Conn, frames ...*tunnel.Frame) *tunnel.Stream {
+	stream, err := conn.OpenStream(t.Context())
+	require.NoError(t, err)
+	for _, frame := range frames {
+		require.NoError(t, stream.Send(frame))
+	}
+	return stream
+}
+
+func receiveFrame(t *testing.T, stream *tunnel.Stream) *tunnel.Frame {
+	frame := new(tunnel.Frame)
+	require.NoError(t, stream.Receive(frame))
+	return frame
+}
+
+func TestExchange_startsOnlyAttemptsThatTheProxyKnows(t *testing.T) {
+	conn := dialNode(t, func(exchange *tunnel.Exchange, request *http.Request) {
+		for range 3 {
+			attempt, err := exchange.StartAttempt(request.Context(), 7)
+			fmt.Fprint(exchange, attempt, err, ";")
+		}
+	})
+	stream := sendFrames(t, conn, &tunnel.Frame{Request: &tunnel.RequestHead{Target: "/", Attempt: &model.Attempt{Nonce: 1, BaseIndex: 2}}, IsLast: true})
+	defer stream.Release()
+	second := receiveFrame(t, stream)
+	require.Equal(t, uint64(7), second.Attempt.BaseIndex)
+	require.NoError(t, stream.Send(second))
+	require.NotNil(t, receiveFrame(t, stream).Attempt)
+	require.NoError(t, stream.Send(second))
+	require.Equal(t, fmt.Sprintf("{1 2} <nil>;%v <nil>;{0 0} the proxy has not confirmed the attempt;", *second.Attempt), string(receiveFrame(t, stream).Data))
+}
+
+func TestServer_servesNoRequestOfAnotherRecovery(t *testing.T) {
+	conn := dialNode(t, func(*tunnel.Exchange, *http.Request) {})
+	for sentID, expected := range map[string]tunnel.ResponseHead{
+		"other": {IsForeign: true}, "known": {StatusCode: http.StatusOK}, "": {StatusCode: http.StatusOK, RecoveryID: "known"},
+	} {
+		stream := sendFrames(t, conn, &tunnel.Frame{Request: &tunnel.RequestHead{Target: "/", RecoveryID: sentID}, IsLast: true})
+		require.EqualExportedValues(t, expected, *receiveFrame(t, stream).Response)
+		stream.Release()
+	}
+}
+
+func TestExchange_checksTheLengthOfABody(t *testing.T) {
+	conn := dialNode(t, func(exchange *tunnel.Exchange, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		fmt.Fprint(exchange, err == nil && string(body) == "abcd")
+	})
+	for length := range int64(3) {
+		head := &tunnel.RequestHead{Target: "/", ContentLength: 3 + length}
+		stream := sendFrames(t, conn, &tunnel.Frame{Request: head, Data: []byte("ab")}, &tunnel.Frame{Data: []byte("cd"), IsLast: true})
+		require.Equal(t, fmt.Sprint(length == 1), string(receiveFrame(t, stream).Data))
+		stream.Release()
+	}
+}
+
+func TestExchange_neverCompletesAnAbortedResponse(t *testing.T) {
+	conn := dialNode(t, func(exchange *tunnel.Exchange, _ *http.Request) {
+		_, _ = exchange.Write(bytes.Repeat([]byte("x"), tunnel.MaxDataBytes+1)) // The test reads the result.
+		panic(http.ErrAbortHandler)
+	})
+	stream := sendFrames(t, conn, &tunnel.Frame{Request: &tunnel.RequestHead{Target: "/"}, IsLast: true})
+	defer stream.Release()
+	first := receiveFrame(t, stream)
+	require.True(t, first.AwaitsRoom && !first.IsLast)
+	require.NoError(t, stream.Send(new(tunnel.Frame)))
+	require.Error(t, stream.Receive(new(tunnel.Frame)))
+}
+
+func TestFrame_UnmarshalMsg_boundsTheMemoryOfADamagedFrame(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		encoded, err := (&tunnel.Frame{Request: &tunnel.RequestHead{Fields: []tunnel.Field{{Name: "Name", Value: "value"}}}, Data: []byte("data")}).MarshalMsg(nil)
+		require.NoError(t, err)
+		// 0xdd, 0xdf and 0xc6 start an array, a map and bytes with a length of 32 bits.
+		damage := append([]byte{rapid.SampledFrom([]byte{0xdd, 0xdf, 0xc6}).Draw(t, "type")}, rapid.SliceOfN(rapid.Byte(), 4, 4).Draw(t, "length")...)
+		copy(encoded[rapid.IntRange(0, len(encoded)-1).Draw(t, "offset"):], damage)
+		var frame tunnel.Frame
+		_, _ = frame.UnmarshalMsg(encoded) // Only the allocations matter.
+		require.LessOrEqual(t, cap(frame.Data), tunnel.MaxDataBytes)
+		require.True(t, frame.Request == nil || cap(frame.Request.Fields) <= tunnel.MaxDataBytes)
+	})
+}
