@@ -37,6 +37,8 @@ func newProxyCommand() *cobra.Command {
 	flags.BoolVar(&config.IsDirect, "direct", true, "also connect to the owners of repositories that --url does not list")
 	flags.StringVar(&config.StateDirectory, "state-dir", "", "directory for the pinned cluster and for spooled bodies (default no stored pin, and $TMPDIR)")
 	flags.Var(newByteSize(&config.MaxSpoolBytes, 32<<30), "max-spool-bytes", "disk space of all spooled bodies")
+	flags.StringVar(&config.CacheDirectory, "cache-dir", "", "directory for the packs that clones share (default no cache)")
+	flags.Var(newByteSize(&config.CacheBytes, 10<<30), "cache-bytes", "disk space of --cache-dir")
 	flags.DurationVar(&config.RetryTimeout, "retry-timeout", 30*time.Second, "how long to repeat a request after its first failure")
 	log.addFlags(flags)
 	return command

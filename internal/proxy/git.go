@@ -89,6 +89,7 @@ func (p *proxy) serveGit(writer http.ResponseWriter, request *http.Request, oper
 	c := p.newCall(writer, request, name, true)
 	defer c.release()
 	c.relay.closesConnection = operation == smarthttp.Push || operation == smarthttp.AdvertisePush
+	c.head.HasPackCache = operation == smarthttp.Fetch && p.packs != nil
 	c.head.MayBeResent = c.relay.closesConnection && mayResendPush(request)
 	c.head.StartsCommand, started.key = operation == smarthttp.Fetch && started.key == key, 0
 	if err := c.receiveBody(); err != nil {

@@ -18,11 +18,12 @@ type metrics struct {
 	gitDurations                      map[smarthttp.Operation]prometheus.Observer
 	restDuration                      prometheus.Observer
 	directRequests, forwardedRequests prometheus.Counter
+	cacheHitBytes                     prometheus.Counter
 	retries                           map[outcome]prometheus.Counter
 	failures, resolutions             *prometheus.CounterVec
 }
 
-func newMetrics(pool *pool, spools *spoolBudget) *metrics {
+func newMetrics(p *proxy) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	factory := promauto.With(registry)
@@ -30,9 +31,11 @@ func newMetrics(pool *pool, spools *spoolBudget) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "gitfleet_proxy_connections", Help: "Connections to nodes."},
-		func() float64 { return float64(pool.countLinks()) })
+		func() float64 { return float64(p.pool.countLinks()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "gitfleet_proxy_spooled_bytes", Help: "Bytes of bodies in temporary files."},
-		func() float64 { return float64(spools.fileBytes.Load()) })
+		func() float64 { return float64(p.spools.fileBytes.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "gitfleet_proxy_cached_bytes", Help: "Bytes of packs in --cache-dir."},
+		func() float64 { return float64(p.packs.getUsedBytes()) })
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "gitfleet_proxy_request_duration_seconds", Help: "Duration of client requests, with their retries.", Buckets: prometheus.ExponentialBuckets(0.0005, 2.5, 14),
 	}, []string{"operation"})
@@ -50,8 +53,9 @@ func newMetrics(pool *pool, spools *spoolBudget) *metrics {
 		retries: map[outcome]prometheus.Counter{
 			unavailable: retries.WithLabelValues("unavailable"), overloaded: retries.WithLabelValues("overloaded"), interrupted: retries.WithLabelValues("interrupted"),
 		},
-		failures:    newCounters("gitfleet_proxy_failures_total", "code", "Requests that the proxy has given up, by the code of its error."),
-		resolutions: newCounters("gitfleet_proxy_resolved_pushes_total", "outcome", "Interrupted pushes whose outcome the cluster has reported."),
+		cacheHitBytes: factory.NewCounter(prometheus.CounterOpts{Name: "gitfleet_proxy_cache_hit_bytes_total", Help: "Bytes of packs that did not cross the network."}),
+		failures:      newCounters("gitfleet_proxy_failures_total", "code", "Requests that the proxy has given up, by the code of its error."),
+		resolutions:   newCounters("gitfleet_proxy_resolved_pushes_total", "outcome", "Interrupted pushes whose outcome the cluster has reported."),
 	}
 }
 

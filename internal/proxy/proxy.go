@@ -53,6 +53,9 @@ type Config struct {
 	StateDirectory string
 	// MaxSpoolBytes limits the files of all bodies together.
 	MaxSpoolBytes int64
+	// CacheDirectory, unless it is empty, holds up to CacheBytes of the packs that clones share.
+	CacheDirectory string
+	CacheBytes     int64
 	// RetryTimeout is for how long a request is repeated after its first failure.
 	RetryTimeout time.Duration
 }
@@ -62,8 +65,10 @@ type proxy struct {
 	pool         *pool
 	spools       *spoolBudget
 	capabilities *capabilityCache
-	pushLog      *pushLog
-	retries      *rate.Limiter
+	// packs is nil without Config.CacheDirectory.
+	packs   *packCache
+	pushLog *pushLog
+	retries *rate.Limiter
 	// transferSlots limits the large bodies in transit, each of which can fill the window of its stream.
 	// streamingSlots limits those of them that advance at the pace of their clients. The others are spooled to their end.
 	transferSlots, streamingSlots *semaphore.Weighted
@@ -98,12 +103,16 @@ func newProxy(stopping context.Context, config Config) (*proxy, error) {
 	if err != nil {
 		return nil, err
 	}
+	packs, err := openPackCache(config.CacheDirectory, config.CacheBytes)
+	if err != nil {
+		return nil, err
+	}
 	p := &proxy{
 		config: config, pool: startPool(seeds, roots, config.IsDirect, pinned), spools: newSpoolBudget(config.StateDirectory, config.MaxSpoolBytes),
-		capabilities: newCapabilityCache(), pushLog: newPushLog(), retries: rate.NewLimiter(retryRate, 2*retryRate), stopping: stopping,
+		capabilities: newCapabilityCache(), packs: packs, pushLog: newPushLog(), retries: rate.NewLimiter(retryRate, 2*retryRate), stopping: stopping,
 		transferSlots: semaphore.NewWeighted(maxTransferCount), streamingSlots: semaphore.NewWeighted(maxTransferCount / 2),
 	}
-	p.metrics = newMetrics(p.pool, p.spools)
+	p.metrics = newMetrics(p)
 	return p, nil
 }
 
@@ -114,6 +123,9 @@ func (p *proxy) serveClients(listener net.Listener) {
 		EvictionResponse: encodeEvictionResponse, EvictionGrace: time.Second,
 	})
 	go server.Serve(listener)
+	if p.packs != nil {
+		go p.packs.runExpiry(p.stopping)
+	}
 	<-p.stopping.Done()
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()

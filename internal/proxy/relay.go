@@ -40,7 +40,9 @@ type relay struct {
 	// isPush allows an error as a side-band message, and closesConnection ends the client's connection.
 	isPush, closesConnection bool
 	slots                    *semaphore.Weighted
-	hasSlot                  bool
+	// isUnpaced is set if the node has finished the response, so that a slow client holds nothing.
+	isUnpaced bool
+	hasSlot   bool
 
 	// head is that of the current transmission, or nil before it has arrived.
 	head      *tunnel.ResponseHead
@@ -70,7 +72,7 @@ func (r *relay) release() {
 
 func (r *relay) beginResponse(head *tunnel.ResponseHead) {
 	r.held.reset()
-	r.head, r.startedAt, r.repeatedBytes = head, time.Now(), 0
+	r.head, r.startedAt, r.repeatedBytes, r.isUnpaced = head, time.Now(), 0, false
 	r.repeatedHash.SetSeed(hashSeed)
 }
 
@@ -89,11 +91,11 @@ func (r *relay) addFrame(frame *tunnel.Frame) (err error) {
 	if data, err = r.skipSentBytes(data); err != nil || r.repeatedBytes < r.sentBytes {
 		return err
 	}
-	if !r.hasSlot && !frame.IsLast && (r.held.getSize() >= maxHeldBytes || time.Since(r.startedAt) >= maxHoldTime) {
+	if !r.hasSlot && !r.isUnpaced && !frame.IsLast && (r.held.getSize() >= maxHeldBytes || time.Since(r.startedAt) >= maxHoldTime) {
 		r.hasSlot = r.slots.TryAcquire(1)
 	}
 	isUrgent := isKeepalive || frame.IsFlushed && !r.isGit
-	if !r.hasSlot && !isUrgent {
+	if !r.hasSlot && !r.isUnpaced && !isUrgent {
 		if _, err := r.held.Write(data); err == nil { // Without room, the response advances at the pace of the client.
 			return nil
 		}

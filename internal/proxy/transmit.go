@@ -84,6 +84,14 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (o
 		if err := output.addFrame(frame); err != nil {
 			return abandoned, err
 		}
+		if frame.Offer != nil && head.HasPackCache {
+			if result, err := c.answerOffer(stream, frame); err != nil {
+				return result, err
+			}
+			if err := output.addFrame(frame); err != nil {
+				return abandoned, err
+			}
+		}
 		if frame.AwaitsRoom {
 			if frame.Data = nil; !isFeed && c.acquireTransferSlot() != nil {
 				return abandoned, c.ctx.Err()

@@ -79,6 +79,24 @@ Protocol v2 has three, and the first returns only constants and the object forma
 
 Load refuses only the first request of a command, so the node runs the skipped advertisement in its own process before the `ls-refs`.
 
+## Large bodies
+
+A request is spooled whole, so that it can be sent again. A response is held back for up to 2 s or 64 MiB, because only then can any other response replace it.
+gRPC limits the unread bytes of a stream, but not those of all streams. So a node waits after the first full frame until the proxy has one of 48 slots. Without that, 1,000 clones could each fill a window of 512 KiB.
+
+gRPC's buffer pool has nothing between 32 KiB and 1 MiB, and clears what it returns. A frame with 32 KiB of data took the larger size, which was 8% of a node's CPU in the main job. The codec now has its own pool.
+
+## The pack cache
+
+| Option | Verdict |
+| --- | --- |
+| The node hashes each block of a response | It still reads and hashes every byte, which costs about as much as encrypting it |
+| The node names extent ranges, and the proxy builds the pack | Not built. It would also share the baseline between forks that have pushes, but moves framing and the pack's checksum into the proxy |
+| **The node names the whole pack by a hash of its plan** | Chosen. It matches the [hot packs](pack-streaming.md), and a session clones before it pushes |
+
+The first clone fills the file at the pace of the node, and the others wait for it, so a slow client delays nobody. The files are unlinked and have a CRC-32C for each block in memory.
+Files that outlast a restart would need a stored hash, and would keep purged bytes on a stopped host for ever.
+
 ## Routes
 
 A proxy never loads the placement map: thousands of them would fetch it at each change. A response names the owner if another node has served it. The proxy

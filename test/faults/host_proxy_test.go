@@ -29,7 +29,7 @@ type tunnelRelay struct {
 // startHostProxies returns after each has connected.
 func (h *harness) startHostProxies(count int) {
 	for index := range count {
-		urls, flags := h.cluster.ListURLs(), []string{}
+		urls, flags := h.cluster.ListURLs(), []string{"--cache-dir=" + h.t.TempDir()}
 		if index == 0 {
 			urls, flags = []string{h.tunnels.start(h.t, urls)}, []string{"--direct=false"}
 		}

@@ -34,6 +34,9 @@ type ReplanFunc func(skipsFirstVersion bool) (*Stream, error)
 // packet. A pack below 256 KB takes one Write. If an extent is lost and replan is not nil, Send
 // continues at the same byte of the new plan's pack.
 func (s *Stream) Send(w io.Writer, sideBand bool, replan ReplanFunc) error {
+	if isCached, err := s.offerPack(w, sideBand); isCached || err != nil {
+		return err
+	}
 	out := newOutput(w, s.size)
 	defer out.release()
 	if s.sendHotPack(out, sideBand) {

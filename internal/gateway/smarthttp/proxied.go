@@ -100,6 +100,17 @@ func resolvePush(ctx context.Context, call *gitservice.Call, head *tunnel.Reques
 	return nil
 }
 
+// AcceptsOffers implements packstream.Offerer.
+func (r *Response) AcceptsOffers() bool {
+	exchange, isTunneled := r.ResponseWriter.(*tunnel.Exchange)
+	return isTunneled && exchange.Head.HasPackCache
+}
+
+// OfferPack implements packstream.Offerer.
+func (r *Response) OfferPack(name [32]byte, size int64) (isCached bool, err error) {
+	return r.ResponseWriter.(*tunnel.Exchange).OfferPack(name, size)
+}
+
 // hasPassedCapacityCheck reports whether an advertisement follows a check of admission.Controller.CheckCapacity.
 // Git sends Basic credentials only after a challenge, which has passed one unless a proxy has answered it.
 func (r *Request) hasPassedCapacityCheck() bool {

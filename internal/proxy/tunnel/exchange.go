@@ -193,6 +193,17 @@ func (e *Exchange) sendFullFrame() error {
 	return e.stream.waitForProxy(e.stream.RecvMsg, new(Frame))
 }
 
+// OfferPack implements packstream.Offerer, given Head.HasPackCache and a complete request.
+func (e *Exchange) OfferPack(name [32]byte, size int64) (isCached bool, err error) {
+	frame := e.takeOutput()
+	frame.Offer, e.hasRoom = &PackOffer{name, size}, true
+	var answer Frame
+	if err = e.sendFrame(frame); err == nil {
+		err = e.stream.waitForProxy(e.stream.RecvMsg, &answer)
+	}
+	return answer.SkipsOffer, err
+}
+
 // FlushError implements http.ResponseController.Flush.
 func (e *Exchange) FlushError() error {
 	frame := e.takeOutput()

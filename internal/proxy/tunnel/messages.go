@@ -26,11 +26,20 @@ type Frame struct {
 	// AwaitsRoom is set in the first full frame of a response. The node continues after the proxy has sent an empty
 	// frame, so the proxy can limit the responses that may each fill a window.
 	AwaitsRoom bool `msg:"w,omitempty"`
+	// Offer names the bytes that follow Data. The proxy answers with a frame that may have SkipsOffer. This replaces AwaitsRoom.
+	Offer      *PackOffer `msg:"o,omitempty"`
+	SkipsOffer bool       `msg:"k,omitempty"`
 	// EndsStream accompanies IsLast if the node has not read the whole request.
 	EndsStream bool `msg:"e,omitempty"`
 	// Attempt is the only field of its frame. The node sends it if no earlier attempt of a push can be applied,
 	// and starts it only after the proxy has sent it back.
 	Attempt *model.Attempt `msg:"a,omitempty"`
+}
+
+// PackOffer identifies a pack, with its framing.
+type PackOffer struct {
+	Name [32]byte
+	Size int64
 }
 
 // Field is a header field with a canonical name.
@@ -54,6 +63,8 @@ type RequestHead struct {
 	Shard model.ShardID `msg:"s,omitempty"`
 	// StartsCommand is set for the first POST of a fetch whose advertisement the proxy has answered.
 	StartsCommand bool `msg:"c,omitempty"`
+	// HasPackCache allows a Frame.Offer.
+	HasPackCache bool `msg:"P,omitempty"`
 	// MayBeResent is set for a push and its advertisement if the proxy can receive that push twice.
 	MayBeResent bool `msg:"x,omitempty"`
 	// Attempt is the request id of a Git push. If it is nil, the node proposes one.

@@ -59,8 +59,8 @@ func (z Field) Msgsize() (s int) {
 func (z *Frame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Request == nil {
 		zb0001Len--
@@ -86,13 +86,21 @@ func (z *Frame) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.EndsStream == false {
+	if z.Offer == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Attempt == nil {
+	if z.SkipsOffer == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.EndsStream == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.Attempt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -146,11 +154,31 @@ func (z *Frame) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.AwaitsRoom)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "o"
+			o = append(o, 0xa1, 0x6f)
+			if z.Offer == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Name"
+				o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+				o = msgp.AppendBytes(o, (z.Offer.Name)[:])
+				// string "Size"
+				o = append(o, 0xa4, 0x53, 0x69, 0x7a, 0x65)
+				o = msgp.AppendInt64(o, z.Offer.Size)
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "k"
+			o = append(o, 0xa1, 0x6b)
+			o = msgp.AppendBool(o, z.SkipsOffer)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "e"
 			o = append(o, 0xa1, 0x65)
 			o = msgp.AppendBool(o, z.EndsStream)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			if z.Attempt == nil {
@@ -259,6 +287,58 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AwaitsRoom")
 				return
 			}
+		case "o":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Offer = nil
+			} else {
+				if z.Offer == nil {
+					z.Offer = new(PackOffer)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Offer")
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Offer")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						bts, err = msgp.ReadExactBytes(bts, (z.Offer.Name)[:])
+						if err != nil {
+							err = msgp.WrapError(err, "Offer", "Name")
+							return
+						}
+					case "Size":
+						z.Offer.Size, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Offer", "Size")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Offer")
+							return
+						}
+					}
+				}
+			}
+		case "k":
+			z.SkipsOffer, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkipsOffer")
+				return
+			}
 		case "e":
 			z.EndsStream, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -308,7 +388,13 @@ func (z *Frame) Msgsize() (s int) {
 	} else {
 		s += z.Response.Msgsize()
 	}
-	s += 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
+	s += 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
+	if z.Offer == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 5 + msgp.Int64Size
+	}
+	s += 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {
@@ -429,11 +515,72 @@ func (z *NodeStatus) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PackOffer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Name"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendBytes(o, (z.Name)[:])
+	// string "Size"
+	o = append(o, 0xa4, 0x53, 0x69, 0x7a, 0x65)
+	o = msgp.AppendInt64(o, z.Size)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PackOffer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			bts, err = msgp.ReadExactBytes(bts, (z.Name)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Size":
+			z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Size")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PackOffer) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 5 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.IsProbe == false {
 		zb0001Len--
@@ -451,17 +598,21 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.MayBeResent == false {
+	if z.HasPackCache == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Attempt == nil {
+	if z.MayBeResent == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.ResolvesAttempt == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.ResolvesAttempt == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -514,11 +665,16 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.StartsCommand)
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "P"
+			o = append(o, 0xa1, 0x50)
+			o = msgp.AppendBool(o, z.HasPackCache)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "x"
 			o = append(o, 0xa1, 0x78)
 			o = msgp.AppendBool(o, z.MayBeResent)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			if z.Attempt == nil {
@@ -531,7 +687,7 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendBool(o, z.ResolvesAttempt)
@@ -644,6 +800,12 @@ func (z *RequestHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "StartsCommand")
 				return
 			}
+		case "P":
+			z.HasPackCache, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasPackCache")
+				return
+			}
 		case "x":
 			z.MayBeResent, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -691,7 +853,7 @@ func (z *RequestHead) Msgsize() (s int) {
 	for za0001 := range z.Fields {
 		s += 1 + msgp.StringPrefixSize + len(z.Fields[za0001].Name) + msgp.StringPrefixSize + len(z.Fields[za0001].Value)
 	}
-	s += 2 + msgp.Int64Size + 2 + msgp.StringPrefixSize + len(z.RecoveryID) + 2 + z.Shard.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
+	s += 2 + msgp.Int64Size + 2 + msgp.StringPrefixSize + len(z.RecoveryID) + 2 + z.Shard.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {
