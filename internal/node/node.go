@@ -53,7 +53,8 @@ type node struct {
 	// failures receives the first error that requires the node to stop.
 	failures chan error
 	// closers run in reverse order.
-	closers []func() error
+	closers             []func() error
+	resumeDatabaseScans func()
 
 	identity        plan.Identity
 	versionGate     *versiongate.Gate
@@ -90,7 +91,7 @@ func runComponents(ctx context.Context, config Config) (err error) {
 	for _, start := range []func() error{
 		n.applyConfig, n.checkBan, func() error { return n.openDataDirectory(ctx) }, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
 		n.openStorage, n.startWorkers, n.openShards, n.startConnectionProbe, n.startReplication,
-		n.startGateway, n.startHealthMonitor, n.startMonitor, n.startBackgroundMigrations,
+		n.startGateway, n.startHealthMonitor, n.startMonitor, n.startDatabaseScans, n.startBackgroundMigrations,
 	} {
 		if err := start(); err != nil {
 			return err
@@ -224,6 +225,7 @@ func (n *node) openShards() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.replicas.Close)
+	n.resumeDatabaseScans = n.replicas.PauseDatabaseScans()
 	n.replicas.RegisterMethods(n.workerMux)
 	n.owner = owner.NewService(owner.Config{
 		Network: n.network, Directory: n.directory, Clock: n.clock, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,

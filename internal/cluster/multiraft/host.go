@@ -82,7 +82,10 @@ type Host struct {
 	hasHoldTimer    bool
 
 	// lifecycleMutex serializes changes of groups.
-	lifecycleMutex  sync.Mutex
+	lifecycleMutex sync.Mutex
+	// A shard's element of shardMutexes is acquired first, and also covers the destruction of its state, which removals counts.
+	shardMutexes    [64]sync.Mutex
+	removals        sync.WaitGroup
 	groups          sync.Map // model.ShardID -> *Group
 	changedShards   shardSet
 	applicationPool *idlepool.Pool[*application]
@@ -172,6 +175,7 @@ func (h *Host) Recreate(shard model.ShardID, voters []model.NodeID, lostEpoch mo
 }
 
 func (h *Host) openGroup(shard model.ShardID, bootstrapVoters []model.NodeID, initializeReplica func(*core.Replica)) error {
+	defer h.lockShard(shard).Unlock()
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
 	if h.ctx.Err() != nil {
@@ -203,12 +207,16 @@ func (h *Host) openGroup(shard model.ShardID, bootstrapVoters []model.NodeID, in
 // Remove stops the replica of shard, if there is one, and destroys its state. The node must
 // already have been removed from the group.
 func (h *Host) Remove(shard model.ShardID) error {
+	defer h.lockShard(shard).Unlock()
 	h.lifecycleMutex.Lock()
-	defer h.lifecycleMutex.Unlock()
 	group := h.GetGroup(shard)
 	if group == nil || h.ctx.Err() != nil {
+		h.lifecycleMutex.Unlock()
 		return nil
 	}
+	h.removals.Add(1)
+	defer h.removals.Done()
+	h.lifecycleMutex.Unlock() // Removals share their syncs, and do not delay the opening of other shards.
 	h.executor.submitAndWait(func() { h.node.StopReplica(group.replica) })
 	group.application.stop()
 	h.groups.Delete(shard)
@@ -224,6 +232,12 @@ func (h *Host) Remove(shard model.ShardID) error {
 	}
 	h.executor.submitAndWait(func() { h.node.ForgetReplica(shard) })
 	return nil
+}
+
+func (h *Host) lockShard(shard model.ShardID) *sync.Mutex {
+	mutex := &h.shardMutexes[int(shard)%len(h.shardMutexes)]
+	mutex.Lock()
+	return mutex
 }
 
 // GetGroup returns the replica of shard, or nil. It takes no lock.
@@ -282,6 +296,7 @@ func (h *Host) IsLogFailing() bool { return h.isLogFailing.Load() }
 // Close fails pending requests and returns once no state machine method is running.
 func (h *Host) Close() error {
 	h.lifecycleMutex.Lock()
+	h.removals.Wait()
 	wasClosed := h.ctx.Err() != nil
 	h.cancel()
 	h.lifecycleMutex.Unlock()

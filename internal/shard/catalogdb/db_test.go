@@ -2,6 +2,7 @@ package catalogdb
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -24,11 +25,21 @@ func writeRows(t *testing.T, shard *Shard, index uint64, rows map[string][]byte)
 }
 
 func TestShard_importReplacesOnlyItsRows(t *testing.T) {
+	for _, valueBytes := range []int{1, maxBatchImportBytes} { // The larger import is a table.
+		requireImportReplacesRows(t, valueBytes)
+	}
+}
+
+func requireImportReplacesRows(t *testing.T, valueBytes int) {
 	source, destination := openTestDB(t).GetShard(255), openTestDB(t)
-	writeRows(t, source, 9, map[string][]byte{"a\xff": []byte("new"), "b": []byte("deleted later")})
+	writeRows(t, source, 9, map[string][]byte{"a\xff": make([]byte, valueBytes), "b": []byte("deleted later")})
 	writeRows(t, source, 10, map[string][]byte{"b": nil})
 	shard, neighbor := destination.GetShard(255), destination.GetShard(256)
-	writeRows(t, shard, 1, map[string][]byte{"stale": []byte("old")})
+	staleRows := map[string][]byte{}
+	for index := range 2 * maxPointDeletions {
+		staleRows[fmt.Sprint("stale", index)] = []byte("old")
+	}
+	writeRows(t, shard, 1, staleRows)
 	writeRows(t, neighbor, 1, map[string][]byte{"other": []byte("kept")})
 
 	var stream bytes.Buffer
@@ -45,7 +56,7 @@ func TestShard_importReplacesOnlyItsRows(t *testing.T) {
 	require.EqualValues(t, 10, position.Index)
 	require.Equal(t, []string{"a\xff"}, visited)
 	require.Len(t, maps.Collect(shard.Scan("a\xff", "a\xff")), 1)
-	require.Nil(t, shard.Get("stale"))
+	require.Empty(t, maps.Collect(shard.Scan("stale", "stale")))
 	require.Equal(t, "kept", string(neighbor.Get("other")))
 }
 

@@ -38,7 +38,14 @@ func TestShard_everyWriteIsDurable(t *testing.T) {
 	var stream bytes.Buffer
 	require.NoError(t, shard.Export(&stream))
 	durabletest.RequireDurable(t, db.directory, shard.Remove)
-	imported, err := shard.ReadExport(&stream, func(string, []byte) {})
-	require.NoError(t, err)
-	durabletest.RequireDurable(t, db.directory, imported.Commit)
+	importStream := func(target *Shard) {
+		imported, err := target.ReadExport(&stream, func(string, []byte) {})
+		require.NoError(t, err)
+		durabletest.RequireDurable(t, db.directory, imported.Commit)
+	}
+	importStream(shard)
+	source := openTestDB(t).GetShard(1)
+	writeRows(t, source, 1, map[string][]byte{"key": make([]byte, maxBatchImportBytes)}) // This import is a table.
+	require.NoError(t, source.Export(&stream))
+	importStream(db.GetShard(2))
 }

@@ -119,7 +119,35 @@ func (s *Shard) Write(position multiraft.Position, rows iter.Seq2[string, []byte
 // Remove durably deletes every row of the shard.
 func (s *Shard) Remove() error {
 	defer s.shardList.setStored(s.id, false)
-	return s.pebble.DeleteRange([]byte(s.prefix), getPrefixEnd(s.prefix), pebble.Sync)
+	return s.replaceRows(nil)
+}
+
+// maxPointDeletions rows are deleted one by one. Pebble sorts all range deletions of its memtable again after each new one.
+const maxPointDeletions = 1024
+
+type row struct {
+	key   string
+	value []byte
+}
+
+// replaceRows atomically and durably makes rows the only rows of the shard.
+func (s *Shard) replaceRows(rows []row) (err error) {
+	batch := s.pebble.NewBatch()
+	defer batch.Close()
+	for key := range s.Scan("", "") {
+		if batch.Count() == maxPointDeletions {
+			err = errors.Join(err, batch.DeleteRange([]byte(s.prefix+key), getPrefixEnd(s.prefix), nil))
+			break
+		}
+		err = errors.Join(err, batch.Delete([]byte(s.prefix+key), nil))
+	}
+	for _, added := range rows {
+		err = errors.Join(err, batch.Set([]byte(s.prefix+added.key), added.value, nil))
+	}
+	if err != nil {
+		return err
+	}
+	return s.pebble.Apply(batch, pebble.Sync)
 }
 
 // RemoveImport removes the file of an Import that was not committed.

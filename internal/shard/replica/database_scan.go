@@ -71,10 +71,13 @@ func (r *Replica) scanDatabases() error {
 		return err
 	}
 	hasCollections := false
-	err = r.visitDatabasePages(func(repository *model.Repository) bool {
+	cursor := databaseCursor{isSelected: func(repository *model.Repository) bool {
 		hasCollections = hasCollections || repository.State.Collected.End > 0
 		return true
-	}, r.scanDatabasePage)
+	}}
+	for !cursor.isFinished {
+		err = cmp.Or(err, r.scanDatabasePage(&cursor))
+	}
 	r.mutex.Lock()
 	isCurrent := r.catalog == scanned && r.catalog.GetPinRebuild().Epoch == epoch
 	if isCurrent && err == nil {
@@ -93,11 +96,21 @@ func (r *Replica) scanDatabases() error {
 	}))
 }
 
-// scanDatabasePage reads the files under a slot of the node, and releases that before it waits for peers.
-func (r *Replica) scanDatabasePage(page []model.LayerID) error {
-	failpoint.WaitIfHeld(failpoint.DatabaseScan)
+// PauseDatabaseScans leaves the disk and the CPUs to the start of the node until resume is called. It precedes OpenReplica.
+func (s *Store) PauseDatabaseScans() (resume func()) {
+	s.databaseScanSlots.TryAcquire(maxConcurrentDatabaseScans)
+	return func() { s.databaseScanSlots.Release(maxConcurrentDatabaseScans) }
+}
+
+// scanDatabasePage reads the catalog and the files under a slot of the node, and releases that before it waits for peers.
+func (r *Replica) scanDatabasePage(cursor *databaseCursor) error {
 	if err := r.store.databaseScanSlots.Acquire(r.ctx, 1); err != nil {
+		cursor.isFinished = true
 		return err
+	}
+	page, err := r.readDatabasePage(cursor)
+	if len(page) > 0 {
+		failpoint.WaitIfHeld(failpoint.DatabaseScan)
 	}
 	page = slices.DeleteFunc(page, func(stored model.LayerID) bool {
 		return waitForRepairCPU(r.ctx, databaseReadCost, 0) == nil && r.checkStoredDatabase(r.ctx, stored) == nil
@@ -108,12 +121,16 @@ func (r *Replica) scanDatabasePage(page []model.LayerID) error {
 		r.databaseScan.isUnverified = false
 		r.mutex.Unlock()
 	}
-	return r.visitPage(page, r.copyDatabaseIfMissing)
+	return cmp.Or(err, r.visitPage(page, r.copyDatabaseIfMissing))
 }
 
 // visitDatabases calls visit concurrently for each selected repository that may have a database, and returns the first error.
-func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit func(context.Context, model.LayerID) error) error {
-	return r.visitDatabasePages(isSelected, func(page []model.LayerID) error { return r.visitPage(page, visit) })
+func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit func(context.Context, model.LayerID) error) (failure error) {
+	for cursor := (databaseCursor{isSelected: isSelected}); !cursor.isFinished; {
+		page, err := r.readDatabasePage(&cursor)
+		failure = cmp.Or(failure, err, r.visitPage(page, visit))
+	}
+	return failure
 }
 
 func (r *Replica) visitPage(page []model.LayerID, visit func(context.Context, model.LayerID) error) error {
@@ -126,30 +143,29 @@ func (r *Replica) visitPage(page []model.LayerID, visit func(context.Context, mo
 	return group.Wait()
 }
 
-// visitDatabasePages continues after an error of visit, and returns the first.
-func (r *Replica) visitDatabasePages(isSelected func(*model.Repository) bool, visit func([]model.LayerID) error) (failure error) {
-	for lastID := (model.RepoID{}); ; {
-		var page []model.LayerID
-		rowCount, err := QueryCatalog(r, func(c *catalog.Catalog) (rowCount int) {
-			for repository := range c.ListByID(lastID) {
-				mayHaveDroppedEffects := c.GetPinRebuild().Epoch > 0 && !catalog.IsReleased(repository)
-				if stored := getStoredLayerID(c, repository); (stored.Seq > 0 || mayHaveDroppedEffects) && isSelected(repository) {
-					page = append(page, stored)
-				}
-				lastID = repository.State.ID
-				if rowCount++; rowCount == databasePageSize {
-					break
-				}
+// databaseCursor is a position in a pass over the selected repositories. isSelected is called with the catalog locked.
+type databaseCursor struct {
+	isSelected func(*model.Repository) bool
+	lastID     model.RepoID
+	isFinished bool
+}
+
+func (r *Replica) readDatabasePage(cursor *databaseCursor) (page []model.LayerID, err error) {
+	rowCount, err := QueryCatalog(r, func(c *catalog.Catalog) (rowCount int) {
+		for repository := range c.ListByID(cursor.lastID) {
+			mayHaveDroppedEffects := c.GetPinRebuild().Epoch > 0 && !catalog.IsReleased(repository)
+			if stored := getStoredLayerID(c, repository); (stored.Seq > 0 || mayHaveDroppedEffects) && cursor.isSelected(repository) {
+				page = append(page, stored)
 			}
-			return rowCount
-		})
-		if len(page) > 0 {
-			failure = cmp.Or(failure, visit(page))
+			cursor.lastID = repository.State.ID
+			if rowCount++; rowCount == databasePageSize {
+				break
+			}
 		}
-		if rowCount < databasePageSize {
-			return cmp.Or(failure, err)
-		}
-	}
+		return rowCount
+	})
+	cursor.isFinished = rowCount < databasePageSize
+	return page, err
 }
 
 func (r *Replica) checkStoredDatabase(ctx context.Context, stored model.LayerID) error {
@@ -157,6 +173,9 @@ func (r *Replica) checkStoredDatabase(ctx context.Context, stored model.LayerID)
 		if err := repodb.CheckStoredSeq(r.config.DataDirectory, stored); err != nil {
 			return err
 		}
+	}
+	if isRecovered, err := QueryCatalog(r, func(c *catalog.Catalog) bool { return c.GetPinRebuild().Epoch > 0 }); !isRecovered {
+		return err
 	}
 	if err := r.checkRecoveredHistory(ctx, stored.Repo); status.GetCode(err) != status.NotFound {
 		return err

@@ -183,7 +183,7 @@ func TestStore_IsUnverified_endsWithTheFirstFaultOfAScan(t *testing.T) {
 	f.databaseScan = databaseScanState{isIncomplete: true, isUnverified: true}
 	require.True(t, f.store.IsUnverified(f.id))
 	require.False(t, f.store.IsComplete(f.id))
-	require.Error(t, f.visitDatabasePages(func(*model.Repository) bool { return true }, f.scanDatabasePage))
+	require.Error(t, f.scanDatabasePage(&databaseCursor{isSelected: func(*model.Repository) bool { return true }}))
 	require.False(t, f.store.IsUnverified(f.id))
 	require.False(t, f.store.IsComplete(f.id))
 }

@@ -112,7 +112,7 @@ func (l Leader) ListRefs(ctx context.Context, state *model.RepoState) (*model.Re
 	}
 	refs, err := kernel.CallActor(ctx, l.Leader, state.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: *state, Limit: actorapi.MaxCachedRefs})
 	if err == nil {
-		l.service.refs.Set(state.ID, cachedRefs{seq: state.Seq, list: refs})
+		l.service.CacheRefs(state.ID, state.Seq, refs)
 	}
 	return refs, err
 }

@@ -2,6 +2,8 @@
 package read
 
 import (
+	"sync"
+
 	"context"
 
 	"golang.org/x/sync/singleflight"
@@ -21,7 +23,9 @@ type Service struct {
 	RecentPushes       *recentPushCache
 	Races              racequeue.Table
 	refs               *refCache
-	tipProposals       singleflight.Group
+	// cachedShards has each model.ShardID that may have an entry in refs.
+	cachedShards sync.Map
+	tipProposals singleflight.Group
 }
 
 // Leader is a kernel.Leader with the state of this feature.
@@ -34,7 +38,7 @@ type Leader struct {
 func NewService(node *kernel.Node) *Service {
 	s := &Service{refs: newRefCache(), RecentPushes: newRecentPushCache()}
 	s.Feature = kernel.AddFeature(node, func(shard *kernel.Shard) func(kernel.Leader) Leader {
-		shard.AddObserver(&observer{id: shard.ShardID, refs: s.refs, recentPushes: s.RecentPushes})
+		shard.AddObserver(&observer{id: shard.ShardID, refs: s.refs, cachedShards: &s.cachedShards, recentPushes: s.RecentPushes})
 		return func(l kernel.Leader) Leader { return Leader{l, s} }
 	})
 	return s
@@ -52,6 +56,9 @@ func (s *Service) RegisterMethods() {
 // CacheRefs records the refs of the repository id at its committed version seq.
 func (s *Service) CacheRefs(id model.RepoID, seq uint64, refs *model.RefList) {
 	s.refs.Set(id, cachedRefs{seq: seq, list: refs})
+	if _, found := s.cachedShards.Load(id.Shard()); !found {
+		s.cachedShards.Store(id.Shard(), nil)
+	}
 }
 
 // observer invalidates the cached state of the repositories of shard id.
@@ -59,6 +66,7 @@ type observer struct {
 	kernel.BaseObserver
 	id           model.ShardID
 	refs         *refCache
+	cachedShards *sync.Map
 	recentPushes *recentPushCache
 }
 
@@ -68,6 +76,9 @@ func (o *observer) OnRelease(id model.RepoID) {
 }
 
 func (o *observer) OnReset() {
+	if _, found := o.cachedShards.LoadAndDelete(o.id); !found {
+		return // A repair resets thousands of shards that this node has never led.
+	}
 	for id := range o.refs.Keys() {
 		if id.Shard() == o.id {
 			o.refs.Invalidate(id)

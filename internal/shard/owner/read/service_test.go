@@ -10,11 +10,11 @@ import (
 )
 
 func TestObserver_OnReset_keepsRefsOfOtherShards(t *testing.T) {
-	refs := newRefCache()
+	s := &Service{refs: newRefCache()}
 	own, other := model.NewRepoID(1), model.NewRepoID(2)
 	for _, id := range []model.RepoID{own, other} {
-		refs.Set(id, cachedRefs{list: &model.RefList{}})
+		s.CacheRefs(id, 0, &model.RefList{})
 	}
-	(&observer{id: 1, refs: refs}).OnReset()
-	require.Equal(t, []model.RepoID{other}, slices.Collect(refs.Keys()))
+	(&observer{id: 1, refs: s.refs, cachedShards: &s.cachedShards}).OnReset()
+	require.Equal(t, []model.RepoID{other}, slices.Collect(s.refs.Keys()))
 }
