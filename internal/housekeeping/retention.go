@@ -2,6 +2,7 @@ package housekeeping
 
 import (
 	"slices"
+	"time"
 
 	"gitfleet/internal/model"
 )
@@ -13,6 +14,8 @@ const (
 	// A ref event is kept until RetainedEventCount newer ones, or RetainedEventBytes of them, are stored.
 	RetainedEventCount = 10_000
 	RetainedEventBytes = 8 << 20
+	// It is also kept until one that is RetainedEventAge newer is stored, within ComputeMaxEventDatabaseBytes.
+	RetainedEventAge = 10 * time.Minute
 	// A database is pruned for its unused versions alone once they are at least one in
 	// pinsPerUnusedVersion of the pinned ones, because pruning reads the rows of all versions.
 	pinsPerUnusedVersion = 4
@@ -20,6 +23,10 @@ const (
 
 // GetOldestCursor returns the seq up to which RetainedEventCount lets a database at latestSeq remove events.
 func GetOldestCursor(latestSeq uint64) uint64 { return latestSeq - min(latestSeq, RetainedEventCount) }
+
+// ComputeMaxEventDatabaseBytes returns the size up to which a database keeps events for their age alone. Events count
+// against no quota, so it depends on packBytes, the size of the repository.
+func ComputeMaxEventDatabaseBytes(packBytes int64) int64 { return min(2*packBytes, 1<<30) }
 
 // Retention is the set of versions that a checkpoint keeps in a database.
 type Retention struct {

@@ -80,6 +80,8 @@ type State struct {
 	// GetHistory returns the cached history of Repo, which may be empty.
 	GetHistory func() *History
 	ReadEvents EventReader
+	// ReadSurplusEvents, unless it is nil, also reads the older events of a busy repository. Only a stamp bounds the cost of that.
+	ReadSurplusEvents EventReader
 }
 
 // Verdict says what may happen to a push.
@@ -267,8 +269,11 @@ func (s *State) viewHistory(push *Push, afterSeq uint64, view func(*updateIndex)
 	for _, update := range push.Updates {
 		refKeys[computeUpdatedKey(update)] = true
 	}
-	index := newUpdateIndex(afterSeq)
-	err = visitUpdates(s.ReadEvents, afterSeq, s.Seq, func(update pastUpdate) {
+	index, readEvents := newUpdateIndex(afterSeq), s.ReadEvents
+	if s.ReadSurplusEvents != nil && afterSeq == s.getAdvertisedSeq(push) {
+		readEvents = s.ReadSurplusEvents
+	}
+	err = visitUpdates(readEvents, afterSeq, s.Seq, func(update pastUpdate) {
 		if refKeys[update.refKey] {
 			index.addUpdate(update)
 		}

@@ -32,7 +32,7 @@ func (r *Replica) setRetention(request *actorapi.CheckpointRequest) (err error) 
 	}
 	return r.ViewCatalog(func(c *catalog.Catalog) error {
 		if repository := c.GetRepository(request.Repo); repository != nil {
-			request.Collected, request.GarbageMark = repository.State.Collected, repository.GarbageMark
+			request.Collected, request.GarbageMark, request.SizeBytes = repository.State.Collected, repository.GarbageMark, repository.SizeBytes
 		}
 		return nil
 	})

@@ -81,11 +81,15 @@ func (h *Host) ReadEvents(ctx context.Context, request *actorapi.EventsRequest) 
 		}
 		return hasSpace()
 	}
+	readStoredEvents := repodb.ReadEvents
+	if request.IncludesSurplus {
+		readStoredEvents = repodb.ReadEventsWithSurplus
+	}
 	until := model.LayerID{Repo: request.Repo.ID, Seq: request.Repo.Seq}
 	for response.LastSeq < until.Seq && hasSpace() {
 		logged, err := h.readLoggedEvents(ctx, request.Repo.GetKey(), until, response.LastSeq)
 		if err == nil && logged.checkpointSeq > response.LastSeq {
-			err = repodb.ReadEvents(budget.FromContext(ctx), h.dataDirectory, until.Repo, response.LastSeq, logged.checkpointSeq, addEvent)
+			err = readStoredEvents(budget.FromContext(ctx), h.dataDirectory, until.Repo, response.LastSeq, logged.checkpointSeq, addEvent)
 		}
 		if err != nil {
 			return nil, err

@@ -273,7 +273,9 @@ type CheckpointRequest struct {
 	// Collected is that of the repository's current state.
 	Collected model.CollectedVersions
 	// GarbageMark is that of the repository. The database keeps the targets that refs have lost since its Seq.
-	GarbageMark    *model.GarbageMark
+	GarbageMark *model.GarbageMark
+	// SizeBytes is that of the repository's record.
+	SizeBytes      int64
 	ClusterVersion model.ClusterVersion
 }
 
@@ -293,6 +295,8 @@ type EventsRequest struct {
 	Repo     model.RepoState
 	AfterSeq uint64
 	Limit    int
+	// IncludesSurplus also allows the events that are kept only for their age. Those of a busy repository fit in no worker's memory.
+	IncludesSurplus bool `msg:",omitempty"`
 }
 
 // EventsResponse contains every ref event after the requested AfterSeq up to LastSeq.

@@ -12,9 +12,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckpointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "Repo"
-	o = append(o, 0x88, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x89, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -62,6 +62,9 @@ func (z *CheckpointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "SizeBytes"
+	o = append(o, 0xa9, 0x53, 0x69, 0x7a, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.SizeBytes)
 	// string "ClusterVersion"
 	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o, err = z.ClusterVersion.MarshalMsg(o)
@@ -197,6 +200,12 @@ func (z *CheckpointRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "SizeBytes":
+			z.SizeBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SizeBytes")
+				return
+			}
 		case "ClusterVersion":
 			bts, err = z.ClusterVersion.UnmarshalMsg(bts)
 			if err != nil {
@@ -227,7 +236,7 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 	} else {
 		s += z.GarbageMark.Msgsize()
 	}
-	s += 15 + z.ClusterVersion.Msgsize()
+	s += 10 + msgp.Int64Size + 15 + z.ClusterVersion.Msgsize()
 	return
 }
 
@@ -941,20 +950,38 @@ func (z Empty) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EventsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Repo"
-	o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x70, 0x6f)
-	o, err = z.Repo.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Repo")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.IncludesSurplus == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "AfterSeq"
-	o = append(o, 0xa8, 0x41, 0x66, 0x74, 0x65, 0x72, 0x53, 0x65, 0x71)
-	o = msgp.AppendUint64(o, z.AfterSeq)
-	// string "Limit"
-	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt(o, z.Limit)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Repo"
+		o = append(o, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+		o, err = z.Repo.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repo")
+			return
+		}
+		// string "AfterSeq"
+		o = append(o, 0xa8, 0x41, 0x66, 0x74, 0x65, 0x72, 0x53, 0x65, 0x71)
+		o = msgp.AppendUint64(o, z.AfterSeq)
+		// string "Limit"
+		o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+		o = msgp.AppendInt(o, z.Limit)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "IncludesSurplus"
+			o = append(o, 0xaf, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73, 0x53, 0x75, 0x72, 0x70, 0x6c, 0x75, 0x73)
+			o = msgp.AppendBool(o, z.IncludesSurplus)
+		}
+	}
 	return
 }
 
@@ -994,6 +1021,12 @@ func (z *EventsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Limit")
 				return
 			}
+		case "IncludesSurplus":
+			z.IncludesSurplus, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncludesSurplus")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1008,7 +1041,7 @@ func (z *EventsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EventsRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.IntSize
+	s = 1 + 5 + z.Repo.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.IntSize + 16 + msgp.BoolSize
 	return
 }
 

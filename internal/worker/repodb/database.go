@@ -218,8 +218,8 @@ func (db *database) executeStatement(text string, arguments ...driver.Value) (in
 }
 
 // queryText returns the only column of the first result row.
-func (db *database) queryText(query string) (string, error) {
-	rows, err := db.connection.Query(query, nil)
+func (db *database) queryText(query string, arguments ...driver.Value) (string, error) {
+	rows, err := db.connection.Query(query, arguments)
 	if err != nil {
 		return "", err
 	}
@@ -227,4 +227,13 @@ func (db *database) queryText(query string) (string, error) {
 	row := make([]driver.Value, 1)
 	err = rows.Next(row)
 	return fmt.Sprintf("%s", row[0]), err
+}
+
+// queryNumber is queryText for an integer that is not negative.
+func (db *database) queryNumber(query string, arguments ...driver.Value) (uint64, error) {
+	text, err := db.queryText("SELECT CAST(("+query+") AS TEXT)", arguments...)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(text, 10, 64)
 }

@@ -14,8 +14,19 @@ const eventCopyCount = 6
 // until visit returns false. An effect without ref updates has an empty event.
 // account, which may be nil, is charged for the events.
 func ReadEvents(account *budget.Account, dataDirectory string, repo model.RepoID, afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
+	return readEventsFrom((*reader).findOldestCursor, account, dataDirectory, repo, afterSeq, untilSeq, visit)
+}
+
+// ReadEventsWithSurplus is ReadEvents that also reads surplus events, of which there can be millions.
+func ReadEventsWithSurplus(account *budget.Account, dataDirectory string, repo model.RepoID, afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
+	return readEventsFrom((*reader).findFirstCursor, account, dataDirectory, repo, afterSeq, untilSeq, visit)
+}
+
+func readEventsFrom(findCursor func(*reader, uint64) (uint64, error),
+	account *budget.Account, dataDirectory string, repo model.RepoID, afterSeq, untilSeq uint64, visit func(model.RefEvent) bool,
+) error {
 	return withReader(dataDirectory, repo, untilSeq, func(r *reader) error {
-		oldestCursor, err := r.findOldestCursor(r.getLastSeq())
+		oldestCursor, err := findCursor(r, r.getLastSeq())
 		if err != nil {
 			return err
 		}

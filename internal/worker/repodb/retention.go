@@ -2,9 +2,7 @@ package repodb
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
-	"strconv"
 
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/support/status"
@@ -105,13 +103,16 @@ func (db *database) pruneEvents(update *tableUpdate) error {
 		bounds.firstRecentSeq = max(bounds.firstRecentSeq, seq)
 	}
 	if update.limitsEventBytes {
-		seq, err := db.findEventBeforeBytes(housekeeping.RetainedEventBytes)
+		seq, err := db.findEventBeforeBytes(max(bounds.oldestCursor, implied.oldestCursor), housekeeping.RetainedEventBytes)
 		if err != nil {
 			return err
 		}
 		bounds.oldestCursor = max(bounds.oldestCursor, seq)
 	}
-	_, err := db.executeStatement(`DELETE FROM events WHERE seq BETWEEN 1 AND ?`, int64(max(bounds.oldestCursor, implied.oldestCursor)))
+	expiredSeq, err := db.findLastExpiredEvent(update, max(bounds.oldestCursor, implied.oldestCursor))
+	if err == nil {
+		_, err = db.executeStatement(`DELETE FROM events WHERE seq BETWEEN 1 AND ?`, int64(expiredSeq))
+	}
 	if err == nil && bounds != update.bounds {
 		fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, bounds.oldestCursor), bounds.firstRecentSeq)
 		_, err = db.executeStatement(`INSERT OR REPLACE INTO events VALUES (0, ?)`, db.appendChecksum(fields, retentionBoundsSize))
@@ -119,13 +120,9 @@ func (db *database) pruneEvents(update *tableUpdate) error {
 	return err
 }
 
-// findEventBeforeBytes returns the seq of the newest event that is followed by size bytes of events, or 0.
-func (db *database) findEventBeforeBytes(size int) (uint64, error) {
-	text, err := db.queryText(fmt.Sprintf(`SELECT CAST(coalesce(max(seq), 0) AS TEXT) FROM
-		(SELECT seq, sum(size) OVER (ORDER BY seq DESC) - size AS later_size FROM (SELECT seq, length(record) AS size FROM events WHERE seq > 0 LIMIT -1))
-		WHERE later_size >= %d`, size))
-	if err != nil {
-		return 0, err
-	}
-	return strconv.ParseUint(text, 10, 64)
+// findEventBeforeBytes returns the seq of the newest event after afterSeq that is followed by size bytes of events, or 0.
+func (db *database) findEventBeforeBytes(afterSeq uint64, size int64) (uint64, error) {
+	return db.queryNumber(`SELECT coalesce(max(seq), 0) FROM
+		(SELECT seq, sum(size) OVER (ORDER BY seq DESC) - size AS later_size FROM (SELECT seq, length(record) AS size FROM events WHERE seq > ? LIMIT -1))
+		WHERE later_size >= ?`, int64(afterSeq), size)
 }

@@ -20,6 +20,10 @@ type tableUpdate struct {
 	// hasChunks and bounds describe the tables before the update.
 	hasChunks, addsRows bool
 	bounds              retentionBounds
+	// firstCursor is the result of findFirstCursor before the update, and hasSurplusEvents is set if that is not the oldest cursor.
+	firstCursor             uint64
+	hasSurplusEvents        bool
+	maxSurplusDatabaseBytes int64
 	// visible is nil unless many versions are pinned.
 	visible *visiblePacks
 
@@ -33,7 +37,7 @@ type tableUpdate struct {
 func newTableUpdate(request *actorapi.CheckpointRequest, readRows RowsReader, storedBytes int64) *tableUpdate {
 	u := &tableUpdate{repo: request.Repo, effects: request.Effects, readRows: readRows, addsRows: len(request.RowIndexes) > 0, kept: getRetention(request)}
 	u.limitsEventBytes = storedBytes+int64(countFrameBytes(request.Effects)) > housekeeping.RetainedEventBytes
-	u.firstDroppedSeq = maxSeq
+	u.firstDroppedSeq, u.maxSurplusDatabaseBytes = maxSeq, housekeeping.ComputeMaxEventDatabaseBytes(request.SizeBytes)
 	if request.GarbageMark != nil {
 		u.firstDroppedSeq = request.GarbageMark.Seq
 	}
@@ -45,8 +49,16 @@ func newTableUpdate(request *actorapi.CheckpointRequest, readRows RowsReader, st
 
 // readStoredState makes the update start from the tables and the journal of r.
 func (u *tableUpdate) readStoredState(r *reader, request *actorapi.CheckpointRequest) (err error) {
+	oldestCursor, err := r.findOldestCursor(r.getTableSeq())
+	if err == nil {
+		u.firstCursor, err = r.findFirstCursor(r.getTableSeq())
+	}
+	if err != nil {
+		return err
+	}
+	u.hasSurplusEvents = u.firstCursor < oldestCursor
 	// SQLite selects rows by columns that no checksum covers, and the new versions adopt its row counts.
-	if err := r.verifyTables(u.repo); err != nil {
+	if err := r.verifyTables(u.repo, u.hasSurplusEvents); err != nil {
 		return err
 	}
 	journal := r.journal
@@ -108,6 +120,9 @@ func (u *tableUpdate) updateTables(db *database) error {
 	if err := db.pruneEvents(u); err != nil {
 		return err
 	}
-	_, err := db.executeStatement(`COMMIT`)
-	return err
+	if _, err := db.executeStatement(`COMMIT`); err != nil || !u.hasSurplusEvents {
+		return err
+	}
+	// The pages of the events were not verified. A damaged one could have made SQLite free a page of another table.
+	return db.verifyStructure(true)
 }

@@ -18,21 +18,21 @@ func Verify(dataDirectory string, layerID model.LayerID) error {
 }
 
 func (r *reader) verifyAll(layerID model.LayerID) error {
-	if err := r.verifyTables(layerID.Repo); err != nil {
+	if err := r.verifyTables(layerID.Repo, false); err != nil {
 		return err
 	}
 	if err := cmp.Or(r.verifyChunks(), r.verifyJournal(), r.verifyEffectID(layerID)); err != nil {
 		return err
 	}
-	oldestCursor, err := r.findOldestCursor(r.getTableSeq())
+	firstCursor, err := r.findFirstCursor(r.getTableSeq())
 	if err != nil {
 		return err
 	}
-	return r.readEvents(nil, oldestCursor, r.getTableSeq(), func(model.RefEvent) bool { return true })
+	return r.readEvents(nil, firstCursor, r.getTableSeq(), func(model.RefEvent) bool { return true })
 }
 
-// verifyTables checks everything by which an update of the tables selects rows.
-func (r *reader) verifyTables(repo model.RepoID) error {
+// verifyTables checks everything by which an update of the tables selects rows. With omitsEvents, its cost does not depend on them.
+func (r *reader) verifyTables(repo model.RepoID, omitsEvents bool) error {
 	// SQLite still reads a file whose write version it does not know.
 	const writeVersionOffset, expectedWriteVersion = 18, 1
 	var writeVersion [1]byte
@@ -41,22 +41,27 @@ func (r *reader) verifyTables(repo model.RepoID) error {
 	} else if writeVersion[0] != expectedWriteVersion {
 		return status.Errorf(status.Corrupt, "the write version is %d, expected %d", writeVersion[0], expectedWriteVersion)
 	}
-	if err := withMountedDatabase(&r.image, readParameters, repo, r.hasChunks, (*database).verifyStructure); err != nil {
+	verifyStructure := func(db *database) error { return db.verifyStructure(omitsEvents) }
+	if err := withMountedDatabase(&r.image, readParameters, repo, r.hasChunks, verifyStructure); err != nil {
 		return err
 	}
 	return cmp.Or(r.verifyRows(), r.scanDroppedTargets(func(uint64, []byte) error { return nil }))
 }
 
 // verifyStructure checks what only SQLite depends on: the schema, the pointer maps and the free space.
-func (db *database) verifyStructure() error {
-	expectedSchema := schema
+func (db *database) verifyStructure(omitsEvents bool) error {
+	expectedSchema, checked := schema, []string{"versions", "refs", "packs"}
 	if db.hasChunks {
-		expectedSchema += "\n" + chunksSchema
+		expectedSchema, checked = expectedSchema+"\n"+chunksSchema, append(checked, "chunks")
 	}
-	for query, expected := range map[string]string{
-		`PRAGMA integrity_check(1)`: "ok",
-		`SELECT group_concat(sql || ';', char(10) ORDER BY rootpage) FROM sqlite_schema`: expectedSchema,
-	} {
+	if !omitsEvents {
+		checked = []string{"1"} // The whole database, up to the first error.
+	}
+	expectedResults := map[string]string{`SELECT group_concat(sql || ';', char(10) ORDER BY rootpage) FROM sqlite_schema`: expectedSchema}
+	for _, argument := range checked {
+		expectedResults["PRAGMA integrity_check("+argument+")"] = "ok"
+	}
+	for query, expected := range expectedResults {
 		result, err := db.queryText(query)
 		if err != nil {
 			return err

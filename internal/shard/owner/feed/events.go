@@ -38,7 +38,7 @@ func (l Leader) readEventPage(ctx context.Context, call *shardapi.EventsCall) (*
 	state := &repository.State
 	response := &actorapi.EventsResponse{LastSeq: state.Seq}
 	if state.Seq > call.AfterSeq {
-		request := &actorapi.EventsRequest{Repo: *state, AfterSeq: call.AfterSeq, Limit: maxEventCount}
+		request := &actorapi.EventsRequest{Repo: *state, AfterSeq: call.AfterSeq, Limit: maxEventCount, IncludesSurplus: true}
 		if response, err = kernel.CallActor(ctx, l.Leader, state.ID, actorapi.ReadEvents, request); err != nil {
 			return nil, err
 		}

@@ -98,17 +98,21 @@ func (l Leader) NewDedupState(ctx context.Context, repository *model.Repository,
 			history, _ := l.service.Histories.SetIfAbsent(key, new(pushdedup.History))
 			return history
 		},
-		ReadEvents: func(afterSeq, untilSeq uint64) ([]model.RefEvent, uint64, error) {
-			request := &actorapi.EventsRequest{Repo: repository.GetActorState(), AfterSeq: afterSeq}
-			request.Repo.Seq = untilSeq
-			page, err := kernel.CallActor(ctx, l.Leader, key.repo, actorapi.ReadEvents, request)
-			if status.GetCode(err) == status.Invalid {
-				return nil, 0, pushdedup.ErrEventsExpired
-			} else if err != nil {
-				return nil, 0, err
-			}
-			return page.Events, page.LastSeq, nil
-		},
+		ReadEvents: l.newEventReader(ctx, repository, false), ReadSurplusEvents: l.newEventReader(ctx, repository, true),
+	}
+}
+
+func (l Leader) newEventReader(ctx context.Context, repository *model.Repository, includesSurplus bool) pushdedup.EventReader {
+	return func(afterSeq, untilSeq uint64) ([]model.RefEvent, uint64, error) {
+		request := &actorapi.EventsRequest{Repo: repository.GetActorState(), AfterSeq: afterSeq, IncludesSurplus: includesSurplus}
+		request.Repo.Seq = untilSeq
+		page, err := kernel.CallActor(ctx, l.Leader, repository.State.ID, actorapi.ReadEvents, request)
+		if status.GetCode(err) == status.Invalid {
+			return nil, 0, pushdedup.ErrEventsExpired
+		} else if err != nil {
+			return nil, 0, err
+		}
+		return page.Events, page.LastSeq, nil
 	}
 }
 

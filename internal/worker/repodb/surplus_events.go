@@ -1,0 +1,48 @@
+package repodb
+
+import (
+	"cmp"
+	"sort"
+
+	"gitfleet/internal/housekeeping"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/repodb/sqlitefile"
+)
+
+// A surplus event precedes the oldest cursor, and is kept only because it is recent. The bounds in count and bytes
+// hold seconds of a busy repository's events. Surplus events are consecutive, and no stored field describes them.
+// See journal/design/surplus-events.md.
+
+// findFirstCursor returns the seq after which the tables have every event, surplus ones included.
+func (r *reader) findFirstCursor(latestSeq uint64) (cursor uint64, err error) {
+	if cursor, err = r.findOldestCursor(latestSeq); cursor == 0 || err != nil {
+		return cursor, err
+	}
+	err = r.pages.ScanTableFrom(eventsRootPage, 1, func(row *sqlitefile.Row) error {
+		cursor = min(cursor, uint64(row.ID-1))
+		return sqlitefile.ErrStop
+	})
+	return cursor, err
+}
+
+// findLastExpiredEvent returns the seq up to which update deletes the events. It is at most oldestCursor.
+func (db *database) findLastExpiredEvent(update *tableUpdate, oldestCursor uint64) (uint64, error) {
+	firstCursor := update.firstCursor
+	if firstCursor >= oldestCursor || update.maxSurplusDatabaseBytes == 0 {
+		return oldestCursor, nil
+	}
+	size, err := db.queryNumber(`SELECT page_count * page_size FROM pragma_page_count, pragma_page_size`)
+	if int64(size) > update.maxSurplusDatabaseBytes {
+		firstCursor += (oldestCursor - firstCursor + 1) / 2
+	}
+	readTime := func(seq uint64) int64 {
+		var event model.RefEvent
+		record, readErr := db.queryText(`SELECT record FROM events WHERE seq = ?`, int64(seq))
+		err = cmp.Or(err, readErr, db.decodeRecord([]byte(record), &event))
+		return event.Time
+	}
+	// The newest event stands for the present, so every replica keeps the same ones whatever its clock says.
+	minTime := readTime(update.version.Summary.Seq+uint64(len(update.effects))) - housekeeping.RetainedEventAge.Milliseconds()
+	expiredCount := sort.Search(int(oldestCursor-firstCursor), func(index int) bool { return readTime(firstCursor+uint64(index)+1) >= minTime })
+	return firstCursor + uint64(expiredCount), err
+}
