@@ -13,8 +13,8 @@ import (
 	"gitfleet/internal/worker/layer"
 )
 
-// BenchmarkCheckpoint_busyRepository stores 5 s of 7,680 pushes/s in each iteration, so the events expire from the 120th.
-func BenchmarkCheckpoint_busyRepository(b *testing.B) {
+// BenchmarkCheckpoint_surplusEvents stores 5 s of 7,680 pushes/s in each iteration, so the events expire from the 120th.
+func BenchmarkCheckpoint_surplusEvents(b *testing.B) {
 	const effectsPerSecond, pushesPerEffect, refCount = 30, 256, 5000
 	directory, repo, seq := b.TempDir(), model.NewRepoID(1), uint64(0)
 	for iteration := 1; b.Loop(); iteration++ {
