@@ -116,6 +116,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Stale disks](design/stale-disks.md)
 - [A status page that shows nothing false](design/status-page.md)
 - [Streaming the databases of a snapshot](design/streamed-repair.md)
+- [Ten minutes of ref events](design/surplus-events.md)
 - [Confirming a read without a round](design/term-reports.md)
 - [The number of threads of a node](design/thread-count.md)
 - [Tokens](design/tokens.md)
