@@ -34,6 +34,8 @@ type launcher struct {
 	cpus            string
 	pinsNodes       bool
 	parentDirectory string
+	// shardCount is the text of --cluster-shards.
+	shardCount string
 	// clusterFlags are further flags of `gitfleet cluster`.
 	clusterFlags []string
 	// directory is a temporary directory beneath parentDirectory.
@@ -49,6 +51,7 @@ func (l *launcher) addFlags(flags *pflag.FlagSet) {
 
 func (l *launcher) addClusterFlags(flags *pflag.FlagSet) {
 	addCountFlag(flags, &l.nodeCount, "nodes", 3, "nodes of a started cluster")
+	flags.StringVar(&l.shardCount, "cluster-shards", "", "shards of a started cluster; 0 selects the default of gitfleet init (default: that of gitfleet cluster)")
 	addCountFlag(flags, &l.port, "port", 8500, "first port of a started target")
 	flags.StringVar(&l.cpus, "server-cpus", "", "pin a started target to these CPUs, such as 0-7")
 	flags.BoolVar(&l.pinsNodes, "pin-nodes", false, "give each node of a started cluster its own part of the servers' CPUs")
@@ -122,7 +125,11 @@ func (l *launcher) buildCommandLine(ctx context.Context, program string) ([]stri
 			return nil, err
 		}
 	}
-	return append([]string{program, "cluster", "--nodes", strconv.Itoa(l.nodeCount)}, l.clusterFlags...), nil
+	commandLine := []string{program, "cluster", "--nodes", strconv.Itoa(l.nodeCount)}
+	if l.shardCount != "" {
+		commandLine = append(commandLine, "--shards", l.shardCount)
+	}
+	return append(commandLine, l.clusterFlags...), nil
 }
 
 // buildGitfleet builds this checkout into directory and returns the path of the binary.

@@ -79,7 +79,7 @@ func (o *soakOptions) runSoak(ctx context.Context) (err error) {
 	if o.Cluster.Executable, err = filepath.Abs(o.Cluster.Executable); err != nil {
 		return err
 	}
-	o.Cluster.Directory, o.Cluster.ShardCount = filepath.Join(o.OutputDirectory, "cluster"), placement.GetDefaultShardCount(o.nodeCount)
+	o.Cluster.Directory, o.Cluster.ShardCount = filepath.Join(o.OutputDirectory, "cluster"), placement.DefaultShardCount
 	for index := range o.nodeCount {
 		o.Cluster.Ports = append(o.Cluster.Ports, localcluster.Ports{HTTP: o.port + index, Peer: o.port + o.nodeCount + index})
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"gitfleet/internal/cluster/placement"
+	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/node/localcluster"
 )
 
@@ -40,6 +41,9 @@ type clusterOptions struct {
 	nodeCount, port int
 }
 
+// localShardsPerNode lets a cluster start quickly that will never grow beyond one machine.
+const localShardsPerNode = 16
+
 func newClusterCommand() *cobra.Command {
 	var options clusterOptions
 	sharedFlags := new(nodeOptions).newSharedFlags()
@@ -59,6 +63,9 @@ func newClusterCommand() *cobra.Command {
 					options.NodeFlags = append(options.NodeFlags, "--"+flag.Name+"="+flag.Value.String())
 				}
 			})
+			if !command.Flags().Changed("shards") {
+				options.ShardCount = localShardsPerNode * max(options.nodeCount, plan.ReplicationFactor)
+			}
 			if err := options.completeConfig(command.ErrOrStderr()); err != nil {
 				return err
 			}
@@ -69,7 +76,7 @@ func newClusterCommand() *cobra.Command {
 	flags.IntVar(&options.nodeCount, "nodes", 3, "number of nodes")
 	flags.StringVar(&options.Directory, "data-dir", "gitfleet-data", "directory for the nodes' data and logs, the secret and cluster.json")
 	flags.IntVar(&options.port, "port", 8400, "node i serves clients on port+i and other nodes on port+nodes+i")
-	flags.IntVar(&options.ShardCount, "shards", 0, shardCountHelp)
+	flags.IntVar(&options.ShardCount, "shards", 0, "data shards of a new cluster; 0 selects the default of init (default 16 a node, at least 48)")
 	flags.AddFlagSet(sharedFlags)
 	return command
 }
@@ -88,7 +95,7 @@ func (o *clusterOptions) completeConfig(warnings io.Writer) (err error) {
 	for i := range o.nodeCount {
 		o.Ports = append(o.Ports, localcluster.Ports{HTTP: o.port + i, Peer: o.port + o.nodeCount + i})
 	}
-	o.ShardCount = cmp.Or(o.ShardCount, placement.GetDefaultShardCount(o.nodeCount))
+	o.ShardCount = cmp.Or(o.ShardCount, placement.DefaultShardCount)
 	o.Executable, err = os.Executable()
 	return err
 }

@@ -13,8 +13,6 @@ import (
 	"gitfleet/internal/cluster/placement"
 )
 
-const shardCountHelp = "data shards of a new cluster, fixed for its lifetime; use 16 for each planned node (default 16 a node, at least 48)"
-
 func newInitCommand() *cobra.Command {
 	var (
 		addresses  []string
@@ -41,13 +39,13 @@ func newInitCommand() *cobra.Command {
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
 			client.MaxOmittedCount = placement.GetMaxOmittedCount(len(addresses))
-			return initializeCluster(ctx, command, client, cmp.Or(shardCount, placement.GetDefaultShardCount(len(addresses))))
+			return initializeCluster(ctx, command, client, cmp.Or(shardCount, placement.DefaultShardCount))
 		},
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&addresses, "nodes", nil, "peer addresses of the initial nodes, including the seeds")
 	flags.StringVar(&secretFile, "secret-file", defaultSecretFile, "file with the cluster secret")
-	flags.IntVar(&shardCount, "shards", 0, shardCountHelp)
+	flags.IntVar(&shardCount, "shards", placement.DefaultShardCount, "data shards, fixed for the cluster's lifetime; a cluster can grow to one node for 8 shards")
 	flags.DurationVar(&timeout, "timeout", time.Minute, "how long to wait for the nodes")
 	return command
 }

@@ -141,7 +141,7 @@ func TestInitCommand_createsOneCluster(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, node.Send(http.MethodGet, path, nil).StatusCode, path)
 	}
 
-	arguments := []string{"init", "--secret-file", c.SecretPath, "--nodes", strings.Join(addresses, ",")}
+	arguments := []string{"init", "--shards=48", "--secret-file", c.SecretPath, "--nodes", strings.Join(addresses, ",")}
 	requireRefusal(t, "are both named n0", append(arguments, "--nodes", addresses[0])...)
 	output, err := exec.Command(testcluster.GetExecutable(t), arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	shardsPerNode = 16
+	// DefaultShardCount gives each of 1,000 nodes eight shards to lead. See journal/design/sleeping-groups.md.
+	DefaultShardCount = 8192
 	// maxShardCount keeps the whole map within one log entry and one RPC.
 	maxShardCount = 32768
 	// bootstrapTerm is the Raft term of a new group until its first election.
@@ -21,11 +22,6 @@ const (
 
 // ErrInitialized is returned by Initialize if a node already belongs to a complete cluster.
 var ErrInitialized = errors.New("the cluster is already initialized")
-
-// GetDefaultShardCount returns the recommended number of data shards for nodeCount nodes.
-func GetDefaultShardCount(nodeCount int) int {
-	return shardsPerNode * max(nodeCount, plan.ReplicationFactor)
-}
 
 // GetMaxOmittedCount returns how many of nodeCount initial nodes may join later: a tenth, rounded
 // up, if enough remain for every replica.
