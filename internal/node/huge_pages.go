@@ -8,7 +8,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-var hugePagePacer = rate.Sometimes{Interval: 5 * time.Second}
+var hugePagePacer = rate.Sometimes{Interval: 20 * time.Second}
 
 // requestHugePages follows a garbage collection. It has the kernel back the heap, up to goalBytes, with huge
 // pages, which saves a busy node several percent of its CPU time. See journal/design/huge-pages.md.
