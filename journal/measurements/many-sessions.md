@@ -40,6 +40,9 @@ receives files through snapshots and repair, so writers keep that limit until th
 Activations, ref events, verification, pruning, erasure, backups and salvage all use that one reader. An activation now charges the
 journal to its call's memory account.
 
+A checkpoint of at most 32 databases used to create them through SQLite. With 8,192 shards nearly every checkpoint is that small, so the
+allowance now belongs to the node: 32 at once and one a second. That change was not measured, because local clusters have 16 shards a node.
+
 ## Absent catalog rows
 
 Each push asked twice whether its token has push records. The row is usually absent, and only absent revocations were cached, so both

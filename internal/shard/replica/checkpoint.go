@@ -21,9 +21,9 @@ const (
 	maxEffectBatchBytes = 4 << 20
 	// maxReplayBatchBytes can be decoded within the limits of a shared worker.
 	maxReplayBatchBytes = 1 << 20
-	// A checkpoint of more than largeCheckpointDatabaseCount databases also defers the first
-	// effects of a repository to the journal, so that it keeps up with a burst of new repositories.
-	largeCheckpointDatabaseCount = 32
+	// A node fills the tables of tableCreationsPerSecond new databases, and of maxTableCreationBurst at once.
+	// The first effects of the others go to their journals, at a tenth of the cost.
+	tableCreationsPerSecond, maxTableCreationBurst = 1, 32
 	// A checkpoint writes one database at a time, and one more after each writerGrowthInterval.
 	// At full concurrency from the start it would delay requests. See journal/design/cold-repositories.md.
 	writerGrowthInterval = time.Second
@@ -98,7 +98,7 @@ func (r *Replica) updateDatabases(ctx context.Context, updates []catalog.Databas
 	ticks := time.Tick(writerGrowthInterval)
 	err := runPacedTasks(ctx, r.store.databaseWriteSlots, ticks, updates, func(ctx context.Context, update catalog.DatabaseUpdate) error {
 		writeJournal := repodb.AppendEffects
-		if update.Effects.FirstSeq == 1 && len(updates) > largeCheckpointDatabaseCount {
+		if update.Effects.FirstSeq == 1 && (len(updates) > maxTableCreationBurst || !r.store.tableCreations.Allow()) {
 			writeJournal = repodb.CreateWithJournal
 		}
 		err := r.updateDatabase(ctx, update, writeJournal)

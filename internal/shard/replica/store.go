@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
@@ -60,6 +61,7 @@ type Store struct {
 
 	replaySlots        *semaphore.Weighted
 	databaseWriteSlots *semaphore.Weighted
+	tableCreations     *rate.Limiter
 	databaseScanSlots  *semaphore.Weighted
 	sourceSlots        sync.Map // model.NodeID -> sourceSlots
 }
@@ -77,6 +79,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, catalogs: catalogs, stopLoops: cancel,
 		replaySlots: semaphore.NewWeighted(maxConcurrentReplays), databaseWriteSlots: semaphore.NewWeighted(maxConcurrentDatabaseWrites),
+		tableCreations:    rate.NewLimiter(tableCreationsPerSecond, maxTableCreationBurst),
 		databaseScanSlots: semaphore.NewWeighted(maxConcurrentDatabaseScans),
 	}
 	go s.runScrub(ctx)
