@@ -64,6 +64,7 @@ type Store struct {
 	tableCreations     *rate.Limiter
 	databaseScanSlots  *semaphore.Weighted
 	sourceSlots        sync.Map // model.NodeID -> sourceSlots
+	exportReleases     sync.Map // The value of retainParameter -> context.CancelFunc
 }
 
 // Open opens the node's catalogs and removes the unfinished copies of an earlier process.
@@ -95,6 +96,7 @@ func (s *Store) RegisterMethods(workerMux *transport.Mux) {
 	PullExtent.Handle(network.Mux(), s.PullExtent)
 	chunkcache.ReadRows.Handle(network.Mux(), s.readRows)
 	network.HandleHTTP("GET "+catalogPath+"{shard}", transport.StreamHandler(s.serveCatalog))
+	network.HandleHTTP("DELETE "+catalogPath+"{shard}", transport.StreamHandler(s.releaseExport))
 	network.HandleHTTP("POST "+databasePath, transport.StreamHandler(s.serveDatabase))
 	network.HandleHTTP("POST "+databaseBatchPath, transport.StreamHandler(s.serveDatabaseBatch))
 

@@ -3,18 +3,13 @@ package replica
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"maps"
-	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
-	"sync"
 	"time"
 
 	"gitfleet/internal/cluster/multiraft"
-	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
@@ -25,56 +20,10 @@ import (
 )
 
 const (
-	catalogPath = "/catalogs/"
-	// retainParameter asks for a checkpointExport. Release 5c1499f neither sends nor reads it.
-	retainParameter         = "retain"
 	databaseCopyConcurrency = 8
 	// databaseCopyRampInterval keeps the copy of a small shard from delaying the syncs of the log.
 	databaseCopyRampInterval = time.Second
 )
-
-// serveCatalog streams the rows of a shard's last checkpoint.
-func (s *Store) serveCatalog(w http.ResponseWriter, request *http.Request) error {
-	shard, err := strconv.ParseUint(request.PathValue("shard"), 10, 32)
-	if err != nil {
-		return err
-	}
-	r, err := s.getReplica(model.ShardID(shard))
-	if err != nil {
-		return err
-	}
-	// The replica, and so the store, stays open until the stream ends.
-	if err := r.ViewCatalog(func(*catalog.Catalog) error { r.background.Add(1); return nil }); err != nil {
-		return err
-	}
-	defer r.background.Done()
-	defer context.AfterFunc(r.ctx, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })()
-	if !request.URL.Query().Has(retainParameter) {
-		transport.AbortStreamOnError(r.rows.Export(w))
-		return nil
-	}
-	r.checkpointMutex.Lock() // A running checkpoint has updated databases, but not the rows.
-	unlock := sync.OnceFunc(r.checkpointMutex.Unlock)
-	defer unlock()
-	defer r.beginExport()()
-	transport.AbortStreamOnError(errors.Join(r.rows.Export(notifyingWriter{w, unlock}), http.NewResponseController(w).Flush()))
-	select {
-	case <-request.Context().Done():
-	case <-r.ctx.Done():
-	}
-	return nil
-}
-
-// notifyingWriter calls beforeWrite before each write.
-type notifyingWriter struct {
-	writer      io.Writer
-	beforeWrite func()
-}
-
-func (w notifyingWriter) Write(data []byte) (int, error) {
-	w.beforeWrite()
-	return w.writer.Write(data)
-}
 
 // FetchSnapshot implements multiraft.StateMachine. It copies the catalog checkpoint of
 // source and each database at that checkpoint or later. A repeated call skips the finished copies.
@@ -91,11 +40,11 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 		return multiraft.Position{}, nil, err
 	}
 	defer slots.Release(1)
-	export, err := r.openExport(ctx, source)
+	export, closeExport, err := r.openExport(ctx, source)
 	if err != nil {
 		return multiraft.Position{}, nil, err
 	}
-	defer export.Close()
+	defer closeExport()
 	imported, err := r.rows.ReadExport(export, func(key string, value []byte) {
 		if repository := catalog.DecodeRepositoryRow(key, value); !catalog.IsReleased(repository) && repository.State.Seq > 0 {
 			databases = append(databases, repository.State.GetLayerID())
@@ -138,22 +87,6 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 		return err
 	}
 	return imported.Position, install, nil
-}
-
-// openExport returns the stream of the catalog of source, which retains the databases of that checkpoint until the stream is closed.
-func (r *Replica) openExport(ctx context.Context, source model.NodeID) (io.ReadCloser, error) {
-	if err := r.config.Disk.CheckFreeBytes(diskspace.MinForCheckpoints); err != nil {
-		return nil, err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, catalogPath+strconv.Itoa(int(r.id))+"?"+retainParameter, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := r.config.Network.DoHTTP(source, request)
-	if err != nil {
-		return nil, err
-	}
-	return response.Body, nil
 }
 
 // copyDatabases makes the shard's directory and the incoming directory hold the databases of the checkpoint at index.
