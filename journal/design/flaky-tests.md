@@ -80,3 +80,9 @@ The nodes were right to give up in the last three cases, but those tests are not
 - Slower ticks. They also delay elections and retries, and so every test.
 - **A lower bound of the timeouts, which fixtures set to two minutes.** A closed network still fails its calls at once. Tests of silence, of relays around it,
   and of Raft itself keep the real timeouts, as do all tests with node processes. Four tests that wait for a timeout as a means get 10 s.
+
+The concurrent packages except `worker/actor`, `worker/repodb` and `gateway/packstream` then ran with the race detector, 14 at a time on three cores, while random threads were stopped for 3 s and whole processes for 4 s.
+One assertion failed: the connection probe took a handshake that had been queued for 300 ms as overload, and passed an unreachable node. `MinTimeout` now extends that delay and the probe's timeout too.
+The process of `gateway/admission` ended without a message, probably because of the injected `ptrace` stops.
+
+The two open failures on starved cores are gone: the firewall test passed 10 of 10 runs on one core, and the fan-out test 6 of 6.
