@@ -170,22 +170,19 @@ func (c *call) answerOffer(stream *tunnel.Stream, frame *tunnel.Frame) (outcome,
 		isIntact = true
 		return abandoned, c.ctx.Err()
 	}
-	c.relay.isUnpaced = true
-	for buffer, offset := make([]byte, tempfile.BlockBytes), int64(0); offset < pack.offer.Size; offset += int64(len(buffer)) {
-		buffer = buffer[:min(int64(len(buffer)), pack.offer.Size-offset)]
-		if pack.file.Size() < pack.offer.Size {
-			return interrupted, fmt.Errorf("receive a shared pack: %w", io.ErrUnexpectedEOF)
-		}
-		if _, err := pack.file.ReadAt(buffer, offset); err != nil {
-			c.head.HasPackCache = false
-			return interrupted, errors.Join(errCacheFailed, err)
-		}
-		if err := c.relay.addFrame(&tunnel.Frame{Data: buffer}); err != nil {
-			isIntact = true
-			return abandoned, err
-		}
+	if pack.file.Size() < pack.offer.Size {
+		return interrupted, fmt.Errorf("receive a shared pack: %w", io.ErrUnexpectedEOF)
 	}
-	if isIntact = true; !isWriter {
+	c.relay.isUnpaced = true
+	err := copyInBlocks(io.NewSectionReader(pack.file, 0, pack.offer.Size), func(block []byte) error { return c.relay.addFrame(&tunnel.Frame{Data: block}) })
+	if isIntact = !errors.Is(err, tempfile.ErrDamaged); !isIntact {
+		c.head.HasPackCache = false
+		return interrupted, errors.Join(errCacheFailed, err)
+	}
+	if err != nil {
+		return abandoned, err
+	}
+	if !isWriter {
 		c.metrics.cacheHitBytes.Add(float64(pack.offer.Size))
 	}
 	return answered, nil

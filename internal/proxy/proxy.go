@@ -24,14 +24,13 @@ import (
 
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/smarthttp"
-	"gitfleet/internal/support/connlimit"
 )
 
 const (
-	// MemoryLimitBytes is the soft limit of the Go runtime, which keeps the process below 128 MB.
-	MemoryLimitBytes     = 80 << 20
-	maxClientConnections = 1024
-	maxTransferCount     = 48
+	// MemoryLimitBytes is the soft limit of the Go runtime, which leaves 50 MB of 128 for the mapped binary.
+	MemoryLimitBytes     = 64 << 20
+	maxClientConnections = 512
+	maxTransferCount     = 32
 	stallTimeout         = time.Minute
 	idleTimeout          = 16 * time.Minute
 	shutdownTimeout      = time.Minute
@@ -119,7 +118,7 @@ func newProxy(stopping context.Context, config Config) (*proxy, error) {
 // serveClients returns once p.stopping has ended and the running requests have finished.
 func (p *proxy) serveClients(listener net.Listener) {
 	server := httpserver.New(httpserver.Config{
-		Handler: p, StallTimeout: stallTimeout, IdleTimeout: idleTimeout, MaxConnections: min(maxClientConnections, connlimit.GetClientLimit()),
+		Handler: p, StallTimeout: stallTimeout, IdleTimeout: idleTimeout, MaxConnections: maxClientConnections,
 		EvictionResponse: encodeEvictionResponse, EvictionGrace: time.Second,
 	})
 	go server.Serve(listener)

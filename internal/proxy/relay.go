@@ -156,8 +156,30 @@ func (r *relay) sendHeldBytes(contentLength int64) error {
 		return nil
 	}
 	defer r.held.reset()
-	_, err := io.Copy(r, r.held.newReader())
-	return err
+	if r.held.file == nil {
+		_, err := r.Write(r.held.memory)
+		return err
+	}
+	return copyInBlocks(r.held.newReader(), func(block []byte) error {
+		_, err := r.Write(block)
+		return err
+	})
+}
+
+// copyInBlocks passes input to write in blocks that httpserver does not buffer again, so a slow client costs one block of memory.
+func copyInBlocks(input io.Reader, write func([]byte) error) error {
+	for block := make([]byte, 40<<10); ; {
+		count, err := io.ReadFull(input, block)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return write(block[:count])
+		}
+		if err == nil {
+			err = write(block)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // finishResponse sends the rest of a response whose last frame has been added.

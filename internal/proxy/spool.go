@@ -15,7 +15,7 @@ const (
 	// maxMemoryBytes while all spools together have less than maxTotalMemoryBytes.
 	unbudgetedBytes     = 4 << 10
 	maxMemoryBytes      = 512 << 10
-	maxTotalMemoryBytes = 12 << 20
+	maxTotalMemoryBytes = 8 << 20
 )
 
 var errSpoolFull = errors.New("the proxy has no room for the body")

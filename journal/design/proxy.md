@@ -82,7 +82,7 @@ Load refuses only the first request of a command, so the node runs the skipped a
 ## Large bodies
 
 A request is spooled whole, so that it can be sent again. A response is held back for up to 2 s or 64 MiB, because only then can any other response replace it.
-gRPC limits the unread bytes of a stream, but not those of all streams. So a node waits after the first full frame until the proxy has one of 48 slots. Without that, 1,000 clones could each fill a window of 512 KiB.
+gRPC limits the unread bytes of a stream, but not those of all streams. So a node waits after the first full frame until the proxy has one of 32 slots. Without that, 500 clones could each fill a window of 512 KiB.
 
 gRPC's buffer pool has nothing between 32 KiB and 1 MiB, and clears what it returns. A frame with 32 KiB of data took the larger size, which was 8% of a node's CPU in the main job. The codec now has its own pool.
 
