@@ -60,3 +60,38 @@ newest has been under 40% full for three minutes, which is the time that a slow 
 
 Not built: a table in the node that assigns each new actor to the emptiest worker. No actor would ever move, but the node would have to
 follow every eviction.
+
+## Messages between nodes
+
+These are counted from the code, for a gateway that holds no replica of the shard. A call is two messages.
+
+| Operation | Share | Calls to the owner | Term reports | Messages, without Raft |
+| --- | --: | --- | --: | --: |
+| Empty fetch | 36% | Capabilities, `ls-refs` | 1 | 6 |
+| Fetch, clone | 37% | Capabilities, `ls-refs`, `fetch` | 2 | 10 |
+| Push | 27% | Advertisement, push | 1 | 6 |
+
+That is 7.5 for an operation. **None was removed.**
+
+| Candidate | Messages saved | Why it stays |
+| --- | --: | --- |
+| Capabilities from a cache in the gateway, as the proxy has | 1.5, or [2% of CPU](../design/client-path.md) | A node would answer a revoked token with 200, and git would report a deleted repository as a protocol error. The owner also refuses overload at that call. A session visits each of 60 gateways only twice, so a third would miss |
+| Refs with the capabilities | 1.5 | A pooling proxy that adds no header can deliver another command's `ls-refs` on that connection |
+| No term report for `fetch` | 0.7 | A deposed owner would serve objects to a revoked token |
+| No term report for the push advertisement | 0.5 | The same for refs, and git could call a stale branch up to date |
+| Gateway to follower to owner to gateway | 1.4 | It adds half a round trip to every read, and a slow follower to its path |
+
+## Three plain nodes, by release
+
+`session --sessions 512 --zipf 0.9 --clients 64 --batch-setup --commits 50 --duration 8s` ran once for each release, on three vCPUs of a busy guest.
+The generator's CPU time shows how much the guest varied.
+
+| | 0b2bdf3 | 679e562 | 5c1499f | 06eae7c | e6fe616 |
+| --- | --: | --: | --: | --: | --: |
+| Server CPU for an operation, µs | 430 | 550 | 519 | 678 | 614 |
+| Generator's, µs | 301 | 310 | 307 | 383 | 348 |
+| Fetch p99, ms | 27 | 35 | 32 | 58 | 36 |
+
+Most of the loss came with 679e562, which gave up [the parser and poller for plain connections](../design/http-fast-path.md). A fetch has also gained a request,
+since it is answered in protocol v2. **The 0.70 times 0b2bdf3 has not been won back.** The limiter's own code is under 1% of the profile above. Its waits
+are the likely cause of the fetch p99 on a larger cluster, because the busiest of these sessions exceed a repository's tenth of a CPU, but that was not tested.
