@@ -20,6 +20,11 @@ a fork waits for a flattening, a compaction commits through the write queue, and
 | A map from shard to state in each feature | A second lookup for each request, and a race when a replica is opened again |
 | The six planned features | Stages serve `push`, `gc` and `backup`, and creation and deletion belong to none. So `extents`, `records` and `read` were added |
 
+## Cost
+
+The session benchmark on 3 nodes that share 2 cores (300 sessions, 15 s, alternating) gave 1,095, 1,069 and 1,157 operations/s per core before the
+split, and 1,161, 998 and 1,222 after it. The noise of that machine, about 10%, hides any difference.
+
 ## What remains
 
 - The tests that need a cluster stay in `shard/owner`, and about 90 names are exported only for them. A fixture package that takes the constructor as a
