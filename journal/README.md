@@ -79,6 +79,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Old objects, shallow fetches and the agent session](design/old-objects.md)
 - [Small repositories still share a cgroup](design/one-actor-for-each-worker.md)
 - [A read that pushes have overtaken](design/overtaken-reads.md)
+- [The owner as a kernel and features](design/owner-features.md)
 - [Indexing a push in 128 MB](design/pack-indexing.md)
 - [Streaming pack plans](design/pack-streaming.md)
 - [The placement planner](design/placement-planner.md)
