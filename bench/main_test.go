@@ -86,6 +86,15 @@ func TestFleet_reportsThreeWindows(t *testing.T) {
 	}
 }
 
+func TestSlowNode_reportsEveryPhase(t *testing.T) {
+	t.Parallel()
+	arguments := "slow-node --nodes=3 --cluster-shards=4 --server-cpus= --pin-nodes=false --speed=1 --sessions=8 --clients=4 --rate=50 --warmup=0s " +
+		"--healthy-duration=300ms --onset-duration=300ms --duration=300ms --recovery-duration=300ms"
+	output, reports := runScenario(t, arguments, testcluster.GetExecutable(t))
+	require.Regexp(t, `(?s)healthy +all .*onset +all .*slow +healthy .*recovery +all `, output)
+	require.Positive(t, reports[0].Total.Outcomes[report.Completed], output)
+}
+
 func TestMixed_reportsEveryKindOfLoad(t *testing.T) {
 	t.Parallel()
 	arguments := "mixed --nodes=3 --server-cpus= --sessions=8 --clients=4 --warmup=0s --duration=500ms --scale=0.001 --forks=4 --burst-duration=1s --clone-clients=2 --writers=2"

@@ -2,7 +2,6 @@ package deployment
 
 import (
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -127,20 +126,27 @@ func readKernelThreadCPU() map[int]time.Duration {
 
 // SumMetrics returns the sum of a node's unlabelled metrics with the given names, or 0 if they cannot be read.
 func (d *Deployment) SumMetrics(node *Node, names ...string) (total float64) {
-	endpoint := *node.Endpoint
-	endpoint.Timeout = scrapeTimeout
-	metrics, err := gitclient.API{Endpoint: &endpoint, Token: d.AdminToken}.Call(http.MethodGet, "/metrics", nil)
-	if err != nil {
-		return 0
-	}
-	for line := range strings.Lines(string(metrics)) {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if !slices.Contains(names, name) {
-			continue
-		}
-		if number, err := strconv.ParseFloat(value, 64); err == nil {
-			total += number
-		}
+	metrics := d.ReadMetrics(node)
+	for _, name := range names {
+		total += metrics[name]
 	}
 	return total
+}
+
+// ReadMetrics returns a node's metrics by their names with labels, or none if they cannot be read.
+func (d *Deployment) ReadMetrics(node *Node) map[string]float64 {
+	endpoint := *node.Endpoint
+	endpoint.Timeout = scrapeTimeout
+	text, err := gitclient.API{Endpoint: &endpoint, Token: d.AdminToken}.Call(http.MethodGet, "/metrics", nil)
+	if err != nil {
+		return nil
+	}
+	metrics := map[string]float64{}
+	for line := range strings.Lines(string(text)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if number, err := strconv.ParseFloat(value, 64); err == nil {
+			metrics[name] = number
+		}
+	}
+	return metrics
 }

@@ -34,13 +34,13 @@ func (r *Report) merge(other *Report) {
 	if other.End.After(r.End) {
 		r.End = other.End
 	}
-	r.Total.merge(other.Total)
+	r.Total.Merge(other.Total)
 	r.Hosts.merge(other.Hosts)
 	for name, series := range other.Operations {
-		getOrCreateSeries(r.Operations, name).merge(series)
+		getOrCreateSeries(r.Operations, name).Merge(series)
 	}
 	for second, series := range other.Timeline {
-		getOrCreateSeries(r.Timeline, second).merge(series)
+		getOrCreateSeries(r.Timeline, second).Merge(series)
 	}
 	for node, cores := range other.ServerCores {
 		r.ServerCores[node] = max(r.ServerCores[node], cores)
@@ -57,7 +57,8 @@ func (r *Report) merge(other *Report) {
 	r.Errors = appendExamples(r.Errors, other.Errors...)
 }
 
-func (s *Series) merge(other *Series) {
+// Merge adds the requests of other.
+func (s *Series) Merge(other *Series) {
 	for outcome, count := range other.Outcomes {
 		s.Outcomes[outcome] += count
 	}

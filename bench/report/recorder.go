@@ -76,10 +76,10 @@ func (r *Recorder) AddRequest(request Request) {
 	if !r.isMeasuring {
 		return
 	}
-	getOrCreateSeries(report.Operations, request.Operation).addRequest(&request)
+	getOrCreateSeries(report.Operations, request.Operation).AddRequest(&request)
 	if !request.IsAuxiliary {
-		report.Total.addRequest(&request)
-		getOrCreateSeries(report.Timeline, request.Start.Add(request.Latency).Unix()).addRequest(&request)
+		report.Total.AddRequest(&request)
+		getOrCreateSeries(report.Timeline, request.Start.Add(request.Latency).Unix()).AddRequest(&request)
 		report.addSlowest(&request)
 	}
 }

@@ -56,16 +56,18 @@ type Series struct {
 	IdleCPUSeconds float64 `json:"idle_cpu_seconds,omitempty"`
 }
 
-func newSeries() *Series { return &Series{Outcomes: map[Outcome]int64{}, Latency: Histogram{}} }
+// NewSeries returns an empty series.
+func NewSeries() *Series { return &Series{Outcomes: map[Outcome]int64{}, Latency: Histogram{}} }
 
 func getOrCreateSeries[Key comparable](series map[Key]*Series, key Key) *Series {
 	if series[key] == nil {
-		series[key] = newSeries()
+		series[key] = NewSeries()
 	}
 	return series[key]
 }
 
-func (s *Series) addRequest(request *Request) {
+// AddRequest counts a finished request.
+func (s *Series) AddRequest(request *Request) {
 	s.Outcomes[request.Outcome]++
 	if request.Outcome == Completed {
 		s.Latency.Add(request.Latency)
@@ -112,7 +114,7 @@ type Report struct {
 
 func newReport(scenario, target string) *Report {
 	return &Report{
-		Version: FormatVersion, Scenario: scenario, Target: target, Total: newSeries(),
+		Version: FormatVersion, Scenario: scenario, Target: target, Total: NewSeries(),
 		Operations: map[string]*Series{}, Timeline: map[int64]*Series{},
 		ServerCores: map[string]float64{}, RunOutcomes: map[Outcome]int64{}, Hosts: Distributions{},
 	}

@@ -65,6 +65,8 @@ type Run struct {
 	earlierReports []*report.Report
 	// separated selects the requests that are reported in rows of their own, outside the totals.
 	separated ownedShards
+	// observeRequest, unless it is nil, also receives each finished request.
+	observeRequest func(*report.Request)
 }
 
 // Execute runs scenario in a new namespace. It fails if any answer was wrong.
@@ -180,6 +182,9 @@ func (a *attempt) recordResult(err error) error {
 	}
 	if separated := &a.run.separated; separated.hasRepository(a.Repository) {
 		a.Operation, a.IsAuxiliary = separated.node+": "+a.Operation, true
+	}
+	if a.run.observeRequest != nil {
+		a.run.observeRequest(&a.Request)
 	}
 	a.run.Recorder.AddRequest(a.Request)
 	return err
