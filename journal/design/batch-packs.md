@@ -52,3 +52,37 @@ A lost race would discard the work of 255 other pushes. So the owner keeps a pus
 | Merge after the compare-and-swap | Not built. It needs no fallback, but puts the merge and the replication of its files into the serial step |
 | An incremental checkpoint of inline packs | Not needed for this load: the log of a busy repository now has only ref changes |
 | **Validate and merge first, in exclusive workers** | Chosen. It adds no stored form, each call has its own 128 MB, and the limiter already treats such calls as elastic |
+
+## Following the bottleneck
+
+CPU times are from profiles on five cores of a busy machine, with 1,000 writers of 1.4 KB edits. Each row includes those above it.
+
+| Step | What the profile showed | Change |
+| --- | --- | --- |
+| 1 | Lookups took 38% of the validating workers. A batch pack has too many objects for the 32-byte filter of a pack, so each lookup probed a hundred indexes | A filter of up to 8 KiB for packs of up to 8,192 objects. Lookups fell to 11% |
+| 2 | Loading delta bases took 61%. No cache holds the 85 KB that each writer edits, and a link of a chain costs about 17 µs | The merge cuts the chains of small objects at depth 8 instead of 50. Cutting only trees changed nothing, because files have most of the links. The gain was not measured by itself. It stores about 1 KB more for each push |
+| 3 | On 32 cores, 3,441 pushes/s with only three validations running and 15 cores idle. A gateway gave one repository 128 slots, so 384 pushes were in flight | A repository may use half of the slots. A request stops counting against the node's limit after 100 ms anyway |
+| 4 | With 5,000 writers, 61 workers started for 112 batches. A worker whose priority had been lowered was stopped after its call, and its successor verified every index | The workers of a busy repository stay reserved for a minute |
+| 5 | After each commit, every advertisement asked the actor for the refs, and then for the same new run | `Prepare` returns the list, and a gateway shares the transfer of a run |
+
+Steps 4 and 5 together took 5,000 writers from 1,151 to 3,410 pushes/s on those five cores, which the generator shared. The serial step then
+took about 22 µs for each push: 7 in the owner and 15 in the actor's worker.
+
+A wrong guess: the checkpoint was expected to need a redesign. With the packs outside the log, it took 2 s in a minute.
+
+## Testing
+
+The model test of collections now commits batch packs before, during and after collections. In 150 histories it stored 4,074 and refused 8,616.
+`TestPromisesHoldInABusyRepository` passed 20 faults (killed and paused owners, killed workers, a restart of all nodes, prunes) with 300 writers,
+some of which raced. Of 23,724 acknowledged pushes none was lost. That was at about 100 pushes/s on average, because the machine was busy.
+
+## What remains
+
+- **Landings do not use batch packs, and miss their target of 4,000 a second.** Each merge needs the tree of the one before it. On 32 cores, 256 writers
+  landed 2,239 a second. `Prepare` took 306 µs for each: about 45 to index the pushed pack, 80 to merge, 55 to build the new pack and 85 to validate that.
+  The other 140 µs are the owner's records, replication and the batches of compactions. Moving the pushed pack out would give 11%.
+  The target needs merges that work on trees in memory, with one pack that is built and validated for the whole batch.
+- A landing's record takes about 130 bytes of the catalog for a day, beside over 3 KB of packs. It was left as it is. Replacing it by the overflow
+  record, which needs no rows, would report every conflict behind an HTTP proxy as an unknown outcome. Its key could go into the event instead.
+- Batches share the queue of exclusive workers with the large pushes of their repository, and wait while those occupy its share.
+- Sealed packs of 32 MiB are never merged, so a lookup probes one more index for every 13,000 pushes.
