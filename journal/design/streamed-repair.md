@@ -45,3 +45,19 @@ so the count must grow. Names hash evenly, so the planner can use shares without
 each 256 replicas of the fullest node, and the cluster moves at most 1/32 of its shards. The loss of one machine in 100 fits in
 that at once. The loss of a zone does not, and then the shards with the fewest live copies go first. The limiter, not the
 planner, decides how fast the moves run.
+
+## Many small shards
+
+Four nodes shared four cores and one disk, without load. The lost one had 31,000 to 33,000 databases in about 1,500 replicas,
+as many for each shard as 130,000 would give at the default count. Each figure is one run.
+
+| Step | Repair, replicas/s | CPU for each | Return of the node |
+|---|--:|--:|--:|
+| Streams, bases and the budget | 1,860 | 1.39 ms | 36 s |
+| A small catalog is written as a batch instead of ingested; replicas are destroyed concurrently; a shard that the node never led does not scan the ref cache | 2,880 | 0.87 ms | 15 s |
+| The export of a catalog ends with a request, so its connection is reused | 3,300 | 0.74 ms | 18 s |
+
+The three changes of the second row were measured only together. The wrong guess was that the files would dominate. With 21 for
+each shard they take about 45% of the CPU, and more than half of that is SQLite's check of the structure, mostly the parsing of the
+schema. The rest is about 8 ms for each move, spread over Raft, the placement rounds, syncs and Pebble's compactions, with no item
+above 12%. The next step would be to check the structure in package `sqlitefile`, which reads the rows in a fifteenth of the time.

@@ -23,3 +23,7 @@ for it, which costs only balance.
 |---|---|
 | Become ready as a learner | A rolling restart would then stop a second voter of shards that have only two |
 | Trust a manifest of a clean stop | It does nothing for a crash, and does not notice files that were lost while the node was down |
+
+Removing the wait was not enough. With 1,500 replicas and 31,000 databases, and a cold page cache, the node still took 4.0 to 5.9 s to
+become ready on four shared cores, because the scans of the first replicas took 70% of the CPU while it opened the others. They now
+start when the node is ready, or after 3 s. It was then ready after 1.1 s, and a copy again 3.8 s later.
