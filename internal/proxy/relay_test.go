@@ -76,3 +76,11 @@ func TestRelay_sendsExactlyTheLastResponseOrFails(t *testing.T) {
 		require.Equal(t, string(body), string(bytes.ReplaceAll(recorder.Body.Bytes(), []byte(pktline.KeepalivePacket), nil)))
 	})
 }
+
+func TestRelay_refusesToContinueWithOtherBytes(t *testing.T) {
+	r := &relay{writer: httptest.NewRecorder(), held: spool{budget: newSpoolBudget("", 0)}}
+	r.beginResponse(&tunnel.ResponseHead{StatusCode: http.StatusOK})
+	require.NoError(t, r.addFrame(&tunnel.Frame{Data: []byte("abc"), IsFlushed: true}))
+	r.beginResponse(&tunnel.ResponseHead{StatusCode: http.StatusOK})
+	require.ErrorIs(t, r.addFrame(&tunnel.Frame{Data: []byte("aXcdef")}), errResponseChanged)
+}

@@ -5,11 +5,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/api"
 	"gitfleet/test/testcluster"
 )
 
@@ -41,14 +43,21 @@ func TestProxy_refusesAnotherCluster(t *testing.T) {
 
 func TestProxy_refusesBannedNodesThatFormAQuorum(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 	survivor, lost := cluster.Nodes[0], cluster.Nodes[1:]
 	survivor.CreateRepository(repositoryName)
+	survivor.Restart() // It has then stored every write.
 	cluster.WaitUntilHealthy()
 	proxy := cluster.StartProxy(t, cluster.ListURLs(), "--retry-timeout=0s")
-	for _, node := range lost {
-		node.Kill()
-	}
+	proxy.WaitUntilReady()
+	// After a restart, the lost nodes would wait for the report of a survivor that still votes.
+	survivor.Stop()
+	cluster.WaitForStatus(func(status *api.Cluster) bool {
+		isVoter := func(shard api.UnhealthyShard) bool { return slices.Contains(shard.Voters, survivor.ID) }
+		return status.LeaderlessShards+status.UnknownShards == 0 && len(status.UnhealthyShards) > 0 && !slices.ContainsFunc(status.UnhealthyShards, isVoter)
+	})
+	cluster.KillAll()
+	survivor.Start()
 	recoveryID := survivor.ForceRecover(lost...).RecoveryID
 	testcluster.WaitUntil(t, func() error { // The proxy gets no request meanwhile.
 		if pin, err := os.ReadFile(filepath.Join(proxy.DataDirectory, "cluster-pin.json")); !strings.Contains(string(pin), recoveryID) {
