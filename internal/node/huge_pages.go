@@ -8,6 +8,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// minHugeHeapBytes is the heap goal from which huge pages repay their conversion.
+const minHugeHeapBytes = 256 << 20
+
 var hugePagePacer = rate.Sometimes{Interval: 20 * time.Second}
 
 // requestHugePages follows a garbage collection. It has the kernel back the heap, up to goalBytes, with huge
@@ -16,7 +19,9 @@ var hugePagePacer = rate.Sometimes{Interval: 20 * time.Second}
 // The runtime allocates the lowest free address, so the heap fills the range that starts with the ballast
 // before its next collection anyway. Memory above that range is still returned to the kernel.
 func requestHugePages(goalBytes uint64) {
-	go hugePagePacer.Do(func() { _ = collapsePagesAfter(heapBallast, goalBytes) }) // Small pages only cost time.
+	if goalBytes >= minHugeHeapBytes {
+		go hugePagePacer.Do(func() { _ = collapsePagesAfter(heapBallast, goalBytes) }) // Small pages only cost time.
+	}
 }
 
 // collapsePagesAfter converts the pages between the end of ballast and goalBytes from its start. That changes
