@@ -18,3 +18,5 @@ Go's read lock of the descriptor lets one goroutine wait and accept, which takes
 filter, the registration with the poller, the connection limit and the hand-over. That moves the ceiling to about 95 cores,
 and the port stays exclusive. Passing the lock wakes a goroutine, so a node has one acceptor for each 16 CPUs. The
 connection limit can be exceeded by one for each further acceptor.
+
+The ceilings are computed from the profile. `go test -bench Server_connections ./internal/gateway/httpserver` has not been run on a large machine.

@@ -29,9 +29,12 @@ So a node needs about 7% less CPU. The program's code was already mapped with hu
 | Document `transparent_hugepage=always` | It has the same effect, but a default should be right |
 | `MADV_HUGEPAGE` | Rejected. A page fault then compacts memory, and the runtime's later mappings lose the flag |
 | `MADV_COLLAPSE` on the whole heap | Rejected. After a burst it would fill the gaps that the runtime has returned to the kernel |
-| **`MADV_COLLAPSE` up to the heap's goal, after a collection, at most every 20 s** | Chosen. The heap fills that range anyway, and only a background goroutine waits |
+| **`MADV_COLLAPSE` up to the heap's goal, after a collection, at most every 20 s, from a goal of 256 MiB** | Chosen. The heap fills that range anyway, and only a background goroutine waits |
 | The same in workers | Not built. They are an eighth of the CPU time, and the kernel kills one that exceeds 128 MB |
 
 At an interval of 5 s, collapsing took 8 to 10 µs an operation, presumably because the runtime keeps returning and splitting the highest pages.
+The first conversion once took 1.5 s of CPU for each node, mostly to zero memory that the guest had not touched before. Hence the minimum size.
+Later profiles of whole clusters were too noisy to show the gain, so it rests on the one comparison above.
+
 The range starts after the ballast, which is the only address of the heap that the node needs to know. If the runtime ever
 placed its arenas apart, the call would fail or convert other memory, and would still change no content. It fails before Linux 6.1.

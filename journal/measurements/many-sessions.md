@@ -61,6 +61,30 @@ newest has been under 40% full for three minutes, which is the time that a slow 
 Not built: a table in the node that assigns each new actor to the emptiest worker. No actor would ever move, but the node would have to
 follow every eviction.
 
+## Result
+
+**The required 1.3 times 06eae7c has not been shown.**
+
+On a quiet 32-core machine, 06eae7c and d629629 ran side by side, each with 10 nodes on 10 vCPUs, 25,000 sessions and a window of 45 s. They swapped CPUs between runs.
+
+| | 06eae7c | d629629 |
+| --- | --- | --- |
+| Operations/s per core at saturation | 772, 760, 816 | 735, 813, 789 |
+| Activations for an operation | 0.11, 0.10, 0.10 | 0.05, 0.05, 0.05 |
+| Seconds for the whole run, mostly the set-up's pushes | 271, 248, 248 | 234, 200, 206 |
+
+That is 1.02 times by medians, but the method was wrong. The newer commit finished its set-up 40 s earlier, so its window ran beside a saturated cluster
+on the same cores' other threads and the same disk, and the window of 06eae7c mostly beside an idle one. Clusters that share a machine need `--start-at`.
+
+In the following single runs, clusters of three nodes with client TLS shared four vCPUs of a busy guest, in the same window. The newer code has all changes above.
+
+| µs for an operation | 06eae7c, 48 shards | Newer, 48 shards | Newer, 8,192 shards |
+| --- | --: | --: | --: |
+| 150 sessions, 500 operations/s, 30 s | 2,071 | 1,827 | 1,997 |
+| 6,000 sessions, 600 operations/s, 200 s | 1,598 | | 1,532 |
+
+So 8,192 shards on three lightly loaded nodes cost 9%. In a profile, marking the heap took six times as long with them.
+
 ## Messages between nodes
 
 These are counted from the code, for a gateway that holds no replica of the shard. A call is two messages.
