@@ -91,6 +91,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The Python client is generated from the OpenAPI file and from its asynchronous half](design/python-client.md)
 - [A queue for writers that race on one branch](design/race-queue.md)
 - [Batching syncs and Raft messages](design/raft-batching.md)
+- [One Raft executor](design/raft-executor.md)
 - [Many Raft groups on one node](design/raft-groups.md)
 - [The shared Raft log](design/raft-log.md)
 - [The reconnection storm](design/reconnection-storm.md)
