@@ -24,3 +24,6 @@ The option that admits objects no longer verifies the token's expiry a second ti
 
 The aim of shorter code was missed: the gateway grew by 125 lines, without tests. The duplicated sequence had about 60 lines, and the types of the interface,
 the table and the headers of new files have more. `push_refs` then needed one check, and the queue of racing writers one function.
+
+Server CPU for an operation of `bench session --sessions 200 --rate 500` was 1,221 to 1,249 µs before and 1,215 to 1,257 µs after, in three pairs of clusters that ran at the
+same time on the same three cores. Alternating runs at saturation on that busy machine ranged from 613 to 829 µs before and from 657 to 1,185 µs after, which is too wide to compare.

@@ -38,3 +38,17 @@ would all belong to `agent/`, and miss `develop` and `release/1`. A commit that 
 
 **The gateway filters.** The owner's answer is unchanged: up to 512 refs, or the names of the large runs and the data of those below 8 KiB.
 The gateway searches the runs for each pattern. Selecting in the actor would put each advertisement into the queue of the repository's writes.
+
+## Measurements
+
+`bench hot-repository --clients 64` with edits of 1.4 KB, three nodes and the generator on three cores, single runs of 6 s:
+
+| Branches | Token | Pushes/s | Server CPU for a push |
+|--:|---|--:|--:|
+| 5,000 | Unrestricted | 361 | 3.1 ms |
+| 5,000 | One branch | 803 | 1.8 ms |
+| 600 | One branch | 798 | 1.4 ms |
+| 64 | One branch | 935 | 1.1 ms |
+
+The advertisement has the same size at every count, but the CPU time of a whole push still grows. With 5,000 branches, the nodes' profile has about 130 µs for an advertisement.
+A fifth of it is a call to the actor, which is repeated for each version above 512 refs because a batch's result omits the runs. The workers were not profiled.

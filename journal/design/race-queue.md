@@ -25,6 +25,30 @@ If any of its guesses is wrong, a request is late or a push loses, as it could b
 | All writers stalled? | Four turns without a push release every waiter | Agents that run tests between pull and push gain nothing from turns |
 | The longest wait? | 20 s for git, and 3 s for other clients | A listing has no keepalive, and Node.js closes a connection after 5 idle seconds |
 
+## Measurements
+
+Three nodes and all clients shared three cores of a busy machine, over plain HTTP. That favors the queue, because the losers no longer take the winner's processor.
+Each writer had its own token. The rows of `bench` are three alternating runs of 5 s, and the others single runs.
+
+| Load | | Without | With |
+|---|---|--:|--:|
+| `bench hot-branch --clients 64 --own-tokens`, otherwise idle | Winners/s | 40 to 48 | 93 to 157 |
+| | Attempts for a win | 44 to 46 | 1.0 |
+| | Longest wait that ended in a win | 6.2 to 6.9 s | 0.5 to 0.9 s |
+| | Server CPU for a win | 28 to 32 ms | 5.8 to 7.7 ms |
+| 64 real loops of `git pull --rebase && git push`, 60 s | Winners/s | 0.6 | 8.7 |
+| | Attempts for a win | 57 | 1.1 |
+| | Writers without a win | 45 | 0 |
+| | Longest wait | Over 60 s | 11.9 s |
+| 32 real loops that push first, 20 s | Attempts for a win | 19 | 2.0 |
+| | Writers without a win | 26 | 0 |
+
+`bench mixed` with three nodes, TLS, 300 session operations/s, a shared token and almost no burst had 700 wins in about 10 s. **The target of 100 winners/s beside the main job
+is therefore not shown.** Nothing ran on 32 cores, where an idle cluster without the queue has had 142 to 288 winners/s, so the queue may lower that figure.
+
+The rate is the inverse of one cycle, which took 6 to 11 ms here. The push was half of it, and the rest is the listing and a fetch of the other 63 writers' commits, 76 KB.
+The owner's cache of recent pushes has four, so the actor plans that fetch. The limiter's 333 requests/s for a repository cover about 65 cycles of five requests; further ones need spare capacity.
+
 ## Limits
 
 - A loss at the advertisement names no branch. It is attributed to the token's last contended branch, or else to the repository's. A push that was merely up to date looks the same.
