@@ -50,6 +50,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Moves beside a full disk](design/full-disks.md)
 - [Garbage collection](design/garbage-collection.md)
 - [Git over HTTP](design/git-over-http.md)
+- [One service beneath every transport](design/git-service.md)
 - [One hot repository](design/hot-repository.md)
 - [The HTTP fast path](design/http-fast-path.md)
 - [One HTTP server](design/http-server.md)
