@@ -44,6 +44,7 @@ func (g *Group) Propose(term uint64, data []byte) (any, error) {
 	if len(data) > MaxEntryBytes {
 		return nil, status.Errorf(status.LimitExceeded, "log entry of %d bytes exceeds the limit of %d bytes", len(data), MaxEntryBytes)
 	}
+	g.host.requestCounts.add(g.shard)
 	done := proposalFutures.Get().(future[any])
 	g.host.executor.submit(func() { g.replica.Propose(term, data, done) })
 	result := <-done
@@ -68,6 +69,7 @@ func (g *Group) ConfirmLeadership(ctx context.Context) (term uint64, err error) 
 
 // ConfirmWithTermReport is ConfirmLeadership for a read whose result is used only if termReport holds.
 func (g *Group) ConfirmWithTermReport(ctx context.Context, termReport model.TermReport) (term uint64, err error) {
+	g.host.requestCounts.add(g.shard)
 	if index, isConfirmed := g.replica.FindReadIndex(termReport); isConfirmed && g.application.applied.Load() >= index {
 		return termReport.Term, nil
 	}

@@ -88,6 +88,7 @@ type Host struct {
 	removals        sync.WaitGroup
 	groups          sync.Map // model.ShardID -> *Group
 	changedShards   shardSet
+	requestCounts   shardCounter
 	applicationPool *idlepool.Pool[*application]
 
 	ctx        context.Context

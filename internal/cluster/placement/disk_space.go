@@ -97,7 +97,7 @@ func (s *Service) transferToAnyVoter(ctx context.Context, shard *plan.Shard, gro
 		if node == s.self || !slices.Contains(state.Voters, node) || !slices.Contains(state.CaughtUp, node) {
 			continue
 		}
-		if s.transferLeadership(ctx, shard.ID, group, node, minFreeBytes) == nil {
+		if s.transferLeadership(ctx, shard.ID, group, node, minFreeBytes, false) == nil {
 			return nil
 		}
 	}
@@ -114,9 +114,9 @@ func (s *Service) getRequiredFreeBytes(shard *plan.Shard) int64 {
 }
 
 // transferLeadership makes node the leader of shard if it has every extent and minFreeBytes of space.
-func (s *Service) transferLeadership(ctx context.Context, shard model.ShardID, group *multiraft.Group, node model.NodeID, minFreeBytes int64) error {
+func (s *Service) transferLeadership(ctx context.Context, shard model.ShardID, group *multiraft.Group, node model.NodeID, minFreeBytes int64, isOptional bool) error {
 	request := s.newReplicaRequest(shard)
-	request.WillLead, request.MinFreeBytes = true, minFreeBytes
+	request.WillLead, request.MinFreeBytes, request.IsOptional = true, minFreeBytes, isOptional
 	if err := s.prepareReplica(ctx, node, request); err != nil {
 		return err
 	}

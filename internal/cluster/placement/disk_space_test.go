@@ -35,7 +35,7 @@ func TestService_movesLeadershipOffFullDiskAndBack(t *testing.T) {
 
 	setFreeBytes(preferred, minLeaderFreeBytes+freeBytesHysteresis-1)
 	requiredBytes := last.getRequiredFreeBytes(&last.getMap().Shards[model.SystemShard])
-	require.Error(t, last.transferLeadership(t.Context(), model.SystemShard, last.Host.GetGroup(model.SystemShard), preferred.self, requiredBytes))
+	require.Error(t, last.transferLeadership(t.Context(), model.SystemShard, last.Host.GetGroup(model.SystemShard), preferred.self, requiredBytes, true))
 
 	setFreeBytes(preferred, minLeaderFreeBytes+freeBytesHysteresis)
 	waitUntilLeader(t, preferred)
@@ -54,7 +54,7 @@ func TestService_prefersAFailingExtentStoreToADiskThatRefusesWrites(t *testing.T
 	setFreeBytes(preferred, diskspace.MinForWrites-1)
 	waitUntilLeader(t, failing)
 	requiredBytes := failing.getRequiredFreeBytes(&failing.getMap().Shards[model.SystemShard])
-	require.Error(t, failing.transferLeadership(t.Context(), model.SystemShard, failing.Host.GetGroup(model.SystemShard), preferred.self, requiredBytes))
+	require.Error(t, failing.transferLeadership(t.Context(), model.SystemShard, failing.Host.GetGroup(model.SystemShard), preferred.self, requiredBytes, true))
 
 	setFreeBytes(last, minLeaderFreeBytes)
 	waitUntilLeader(t, last)

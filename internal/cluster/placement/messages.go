@@ -169,6 +169,8 @@ type replicaRequest struct {
 	// WillLead is set before a leadership transfer, which requires MinFreeBytes of disk space.
 	WillLead     bool  `msg:"l"`
 	MinFreeBytes int64 `msg:"f"`
+	// IsOptional is set if the caller can go on leading, so that a slow node may refuse.
+	IsOptional bool `msg:"o,omitempty"`
 }
 
 type recreateRequest struct {

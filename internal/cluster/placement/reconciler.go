@@ -139,6 +139,9 @@ func (s *Service) startNextStep(ctx context.Context, shard *plan.Shard, group *m
 			step.Node = shard.Replicas[index]
 		}
 	}
+	if step.Action == plan.TransferLeadership && s.isTransferPostponed(shard, step.Node) {
+		step = plan.Step{}
+	}
 	leaveDisk := func(ctx context.Context) error {
 		return s.transferToAnyVoter(ctx, shard, group, state, freeBytes+freeBytesHysteresis)
 	}
@@ -197,7 +200,7 @@ func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multir
 		return status.Errorf(status.Conflict, "the membership of shard %d changed before its lock was acquired", shard)
 	}
 	if step.Action == plan.TransferLeadership {
-		err := s.transferLeadership(ctx, shard, group, step.Node, s.getRequiredFreeBytes(record))
+		err := s.transferLeadership(ctx, shard, group, step.Node, s.getRequiredFreeBytes(record), slices.Contains(record.Replicas, s.self))
 		if err != nil && !slices.Contains(record.Replicas, s.self) {
 			return s.transferToAnyVoter(ctx, record, group, state, 0) // The move must not depend on one node.
 		}
@@ -281,6 +284,8 @@ func (s *Service) handlePrepareReplica(ctx context.Context, request *replicaRequ
 		return nil, status.Errorf(status.Unavailable, "node %s lacks extents of shard %d", s.Identity.Name, request.Shard)
 	case s.getLeaderFreeBytes() < request.MinFreeBytes:
 		return nil, status.Errorf(status.Unavailable, "node %s has less than %d free bytes", s.Identity.Name, request.MinFreeBytes)
+	case request.IsOptional && !s.acceptsLeadership(s.self, request.Shard): // The caller may not have heard that yet.
+		return nil, status.Errorf(status.Unavailable, "node %s is too slow to lead shard %d", s.Identity.Name, request.Shard)
 	}
 	s.Receiver.nodeSignal.Notify()
 	return &empty{}, s.joinReplica(request.Shard)

@@ -45,7 +45,7 @@ func startService(t *testing.T, name string, seeds ...string) *Service {
 	s := Start(Config{
 		Seeds: seeds, Host: host, Receiver: receiver, Shards: new(noDataShards),
 		Identity:  plan.Identity{Name: name, Address: network.Address(), StartedAt: time.Now().UnixNano()},
-		Directory: directory, Network: network, GracePeriod: time.Hour, MaxMovesPerNode: 1,
+		Directory: directory, Network: network, GracePeriod: time.Hour, MaxMovesPerNode: 1, capacity: new(fixedCapacity),
 	})
 	network.Serve()
 	t.Cleanup(func() {
@@ -58,7 +58,9 @@ func startService(t *testing.T, name string, seeds ...string) *Service {
 	return s
 }
 
-func startSystemShard(t *testing.T) []*Service {
+func startSystemShard(t *testing.T) []*Service { return startShards(t, 0) }
+
+func startShards(t *testing.T, dataShardCount int) []*Service {
 	var services []*Service
 	var nodes []plan.Node
 	var addresses []string
@@ -71,7 +73,7 @@ func startSystemShard(t *testing.T) []*Service {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err = callAll(ctx, client, prepareMapMethod, plan.NewMap("test", nodes, 0))
+	_, err = callAll(ctx, client, prepareMapMethod, plan.NewMap("test", nodes, dataShardCount))
 	require.NoError(t, err)
 	_, err = callAll(ctx, client, activateMapMethod, &activateRequest{"test"})
 	require.NoError(t, err)

@@ -76,6 +76,9 @@ type Config struct {
 	// OnRejected is called if another running node has Identity.Name, the cluster version is
 	// above the supported one, or the disk is banned (ErrBanned). The node must then stop.
 	OnRejected func(error)
+
+	// capacity is a new capacity.Monitor unless a test sets it.
+	capacity capacityMonitor
 }
 
 // Service runs placement on one node.
@@ -125,6 +128,9 @@ func Start(config Config) *Service {
 	s := &Service{Config: config, self: config.Network.Self(), leaderSignal: wait.NewSignal(), cancel: cancel}
 	s.recoverySources, s.startTime = make(chan plan.Identity, 1), time.Now()
 	s.hadDataAtStart = len(s.Host.ListGroups())+len(s.Shards.ListStoredShards()) > 0
+	if s.capacity == nil {
+		s.capacity = s.newCapacityMonitor()
+	}
 	s.Network.OnRefusal(s.recordRefusal)
 	mux := s.Network.Mux()
 	describeMethod.Handle(mux, s.handleDescribe)
@@ -157,6 +163,7 @@ func Start(config Config) *Service {
 	go s.Directory.clock.Run(ctx, s.isSoleVoter) // Close does not wait for a sample.
 	s.tasks.Go(func() { s.runRecoveryExchange(ctx) })
 	s.tasks.Go(func() { s.runLeaderDiscovery(ctx) })
+	s.tasks.Go(func() { s.capacity.Run(ctx) })
 	return s
 }
 

@@ -47,12 +47,15 @@ type Router struct {
 	network   *transport.Network
 	directory model.Directory
 	routes    sync.Map // model.ShardID -> *route
+	latencies sync.Map // model.NodeID -> *nodeLatency
 }
 
 // route is what this node last learned about a shard.
 type route struct {
 	leader atomic.Uint64
-	base   baseIndex
+	// answeredAt is the start of the last call that leader answered, in Unix nanoseconds.
+	answeredAt atomic.Int64
+	base       baseIndex
 	// termReport is the last answer of a follower, or nil.
 	termReport          atomic.Pointer[model.TermReport]
 	isSearchingReporter atomic.Bool
@@ -74,17 +77,12 @@ func (r *Router) getRoute(shard model.ShardID) *route {
 // getPresumedLeader avoids a node that the map does not list as live. Otherwise each gateway would
 // wait for its own timeout on a silent node, long after the failover. A follower corrects a wrong guess.
 func (r *Router) getPresumedLeader(shard model.ShardID, route *route) model.NodeID {
-	liveNodes := r.directory.ListLiveNodes()
-	isLive := func(node model.NodeID) bool {
-		_, found := slices.BinarySearch(liveNodes, node)
-		return found
-	}
 	last := model.NodeID(route.leader.Load())
-	if isLive(last) {
+	if r.isLive(last) {
 		return last
 	}
 	replicas := r.directory.GetReplicas(shard)
-	if index := slices.IndexFunc(replicas, isLive); index >= 0 {
+	if index := slices.IndexFunc(replicas, r.isLive); index >= 0 {
 		return replicas[index]
 	}
 	return cmp.Or(last, r.getNextReplica(shard, 0))
@@ -108,20 +106,30 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 	}
 	shard := findShard(shardCount)
 	route := r.getRoute(shard)
-	node := r.getPresumedLeader(shard, route)
+	presumed := r.getPresumedLeader(shard, route)
+	node := r.selectFirstNode(shard, route, presumed)
 	var firstFailure time.Time
+	var redirectDuration time.Duration
 	var cause error
 	longTryCount, backoff := 0, wait.Backoff{Initial: initialRetryDelay}
 	for retryCount := 0; ; retryCount++ {
 		start := time.Now()
 		err := try(shard, node)
-		if duration := time.Since(start); duration >= timeline.MinDuration {
+		duration := time.Since(start)
+		if duration >= timeline.MinDuration {
 			timeline.AddStage(ctx, timeline.Span{Name: "call:" + r.directory.GetNodeName(node), Duration: duration})
 		}
 		failure := getRetryableFailure(err)
 		if failure == nil {
 			route.leader.Store(uint64(node))
+			route.answeredAt.Store(start.UnixNano())
+			if node != presumed && isMuchLonger(redirectDuration, duration) {
+				r.getLatency(presumed).recordSlowRedirect(start)
+			}
 			return err
+		}
+		if retryCount == 0 && node == presumed && failure.Code == status.NotLeader {
+			redirectDuration = duration
 		}
 		if retryCount == 0 {
 			firstFailure = time.Now()

@@ -36,18 +36,19 @@ func readWithTermReport[R any](ctx context.Context, r *Router, target *shardapi.
 	}
 	shard := target.FindShard(shardCount)
 	route := r.getRoute(shard)
-	expected := route.termReport.Load()
-	if expected == nil || expected.Node == r.getPresumedLeader(shard, route) {
+	last, leader := route.termReport.Load(), r.getPresumedLeader(shard, route)
+	if last == nil || last.Node == leader {
 		r.startReporterSearch(shard, route)
 		return read(model.TermReport{})
 	}
 	start := time.Now()
+	expected := &model.TermReport{Node: r.selectReporter(shard, leader, last.Node, start), Term: last.Term}
 	pending := shardapi.GetTermReport.Start(r.network.Peer(expected.Node), &shardapi.TermReportCall{Shard: shard})
 	response, err := read(*expected)
-	if isConfirmed(ctx, pending, *expected, termReportTimeout+min(time.Since(start), maxTermReportExtension)) {
+	if r.isConfirmed(ctx, pending, *expected, termReportTimeout+min(time.Since(start), maxTermReportExtension)) {
 		return response, err
 	}
-	route.termReport.CompareAndSwap(expected, nil)
+	route.termReport.CompareAndSwap(last, nil)
 	if code := status.GetCode(err); code == status.Overloaded || code == status.Unavailable {
 		return nil, err // It states nothing about the repository.
 	}
@@ -55,9 +56,15 @@ func readWithTermReport[R any](ctx context.Context, r *Router, target *shardapi.
 	return read(model.TermReport{})
 }
 
-func isConfirmed(ctx context.Context, pending transport.Pending[model.TermReport], expected model.TermReport, timeout time.Duration) bool {
-	defer timeline.RecordStage(ctx, "confirm", time.Now())
+func (r *Router) isConfirmed(ctx context.Context, pending transport.Pending[model.TermReport], expected model.TermReport, timeout time.Duration) bool {
+	start := time.Now()
+	defer timeline.RecordStage(ctx, "confirm", start)
 	actual, err := pending.Wait(timeout)
+	duration := time.Since(start)
+	if err != nil || actual.Term == 0 {
+		duration = max(duration, termReportTimeout)
+	}
+	r.getLatency(expected.Node).recordReportWait(duration, start)
 	return err == nil && *actual == expected
 }
 

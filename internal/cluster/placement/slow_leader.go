@@ -1,0 +1,56 @@
+package placement
+
+import (
+	"context"
+	"slices"
+
+	"gitfleet/internal/cluster/capacity"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+)
+
+// Like free space, the capacity of a node overrides the preferred leader of the map without changing the map.
+// It yields to every other reason for a transfer: a move, a full disk or a fault.
+
+type capacityMonitor interface {
+	Run(ctx context.Context)
+	AcceptsLeadership(node model.NodeID, shard model.ShardID) bool
+	SelectSuccessor(shard model.ShardID, replicas []model.NodeID) model.NodeID
+}
+
+func (s *Service) newCapacityMonitor() *capacity.Monitor {
+	return capacity.NewMonitor(capacity.Config{
+		Network: s.Network, TakeRequestCounts: s.Host.TakeRequestCounts, ReleaseLeaderships: s.releaseLeaderships,
+		ListPeers: func() []model.NodeID {
+			if s.Directory.GetClusterVersion() < model.ClusterVersion5 {
+				return nil // An older leader would return each shard at once.
+			}
+			return s.Directory.ListPeers()
+		},
+	})
+}
+
+// releaseLeaderships starts to transfer the data shards for which this node is too slow.
+func (s *Service) releaseLeaderships(ctx context.Context) {
+	view := s.getMap()
+	for _, id := range view.localShards {
+		shard, group := &view.Shards[id], s.Host.GetGroup(id)
+		if id == model.SystemShard || shard.IsMoving() || group == nil || !isServingLeader(group) {
+			continue
+		}
+		if successor := s.capacity.SelectSuccessor(id, shard.Replicas); successor != 0 {
+			s.startOperation(ctx, id, plan.Step{Action: "leave_slow_node", Node: successor}, func(ctx context.Context) error {
+				return s.transferLeadership(ctx, id, group, successor, s.getRequiredFreeBytes(shard), true)
+			})
+		}
+	}
+}
+
+// isTransferPostponed reports whether this node keeps shard, instead of giving it to node, until a slow replica has recovered.
+func (s *Service) isTransferPostponed(shard *plan.Shard, node model.NodeID) bool {
+	return slices.Contains(shard.Replicas, s.self) && (!s.acceptsLeadership(node, shard.ID) || !s.acceptsLeadership(shard.Replicas[0], shard.ID))
+}
+
+func (s *Service) acceptsLeadership(node model.NodeID, shard model.ShardID) bool {
+	return shard == model.SystemShard || s.capacity.AcceptsLeadership(node, shard)
+}
