@@ -41,6 +41,7 @@ var faults = map[string]func(*harness){
 	"kill-after-loss":     (*harness).killAfterLoss,
 	"remove-after-loss":   (*harness).removeAfterLoss,
 	"pause-owner":         (*harness).pauseOwner,
+	"slow-node":           (*harness).slowDownNode,
 	"replace-node":        (*harness).replaceNode,
 	"isolate-owner":       (*harness).isolateOwner,
 	"cut-off":             (*harness).cutOffNode,
