@@ -115,6 +115,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The parts of a shard, and the path of a cold clone](design/shard-packages.md)
 - [What each shortcut is worth](design/shortcuts.md)
 - [Sleeping groups](design/sleeping-groups.md)
+- [Slow nodes](design/slow-nodes.md)
 - [Slow peers and idle connections](design/slow-peers.md)
 - [Stale disks](design/stale-disks.md)
 - [A status page that shows nothing false](design/status-page.md)
