@@ -46,6 +46,15 @@ each 256 replicas of the fullest node, and the cluster moves at most 1/32 of its
 that at once. The loss of a zone does not, and then the shards with the fewest live copies go first. The limiter, not the
 planner, decides how fast the moves run.
 
+## Few large shards
+
+Four nodes with 64 shards shared four cores and one disk, without load. The 42,905 databases of the lost one were repaired in 5.9 s:
+7,300 a second, with 0.38 ms of CPU for each instead of about 2 ms. The cores were the limit. `tar` with one sync takes 0.09 ms for
+each such file, and copied 12,800 a second on a quiet 32-core machine. Verification is about half of the difference. This is one run.
+
+The rate with 200,000 replicas, and the p99 beside sessions on spare cores, are not measured yet. `bench repair` does that. On a
+quiet 32-core machine, 150,000 forks took 97 s to create, and their first checkpoints had not ended 100 s later, so allow it a quarter of an hour.
+
 ## Many small shards
 
 Four nodes shared four cores and one disk, without load. The lost one had 31,000 to 33,000 databases in about 1,500 replicas,
