@@ -103,3 +103,35 @@ A proxy never loads the placement map: thousands of them would fetch it at each 
 dials that node in the background, and meanwhile uses any other. An idle connection closes after five minutes. Beyond 400, requests are forwarded.
 
 gRPC tests a silent connection after 10 s at the earliest. So the proxy probes a node for which a request has waited 0.5 s, and gives it 2 s to send any byte.
+
+## Measured
+
+`bench fleet --sessions 5000` with 12 nodes on 12 vCPUs of a quiet 32-core machine, in three alternating runs of 20 s. Eight proxies without a cache shared the other 20 vCPUs with the generator.
+
+| | 06eae7c, direct | Through proxies |
+| --- | --- | --- |
+| Operations/s per server core | 761, 804, 864 | 1,457, 1,583, 1,661 |
+| Server µs per operation | 1,315, 1,243, 1,158 | 686, 632, 602 |
+| Proxy µs per operation | | 579, 526, 508 |
+| Operations/s per core, with the proxies' | | 791, 864, 901 |
+| Push p99 at 10,000 operations/s and 2,000 sessions, ms | | 29, 24, 24 |
+| Fetch p99 there, ms | | 22, 18, 18 |
+| Failed operations when a node is killed at 70% load | | 0, 0, 0 |
+
+That is **1.97 times, which misses the required 2.3**, and 2.4 times the floor of 250 µs. The work has moved to the agents' hosts more than it has disappeared.
+The 256 clients left the nodes 12% idle, and an operation costs more at lower load: 740 to 800 µs at 10,000 a second. The gain of each part was not measured by itself, nor was that of the cache.
+
+The profile is flat. These are shares of the node processes, from six nodes on two cores of a busy machine. Workers add a fifth.
+
+| Part | Share | What could reduce it |
+| --- | --- | --- |
+| Writing to tunnels, with TLS | 11% | The pack cache, since clones are 29 kB of the average operation |
+| Reading from tunnels | 6% | One request for a fetch, by sending the expected pack with the refs |
+| Messages to and from peers, without Raft's own work | about 15% | One term report for all reads that wait for a follower. Each of the 1.4 reads of an operation has its own |
+| Pushes on the owner | 10% | |
+| Raft, applying and the log | about 18% | Larger batches, which come with saturation |
+| Planning fetches, advertisements | 11% | The skipped advertisement is 2%, and could be a flag of `ls-refs` |
+| Scheduler and polling | 6% | |
+
+In the proxy, the kernel's handling of loopback connections is the largest part. With 500 slow clones of 3 MB its peak was 116 MB, of which 52 MB were the mapped binary.
+Each connection to a node adds 54 kB, so 400 of them beside those clones would exceed 128 MB.
