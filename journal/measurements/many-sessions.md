@@ -82,8 +82,12 @@ In the following single runs, clusters of three nodes with client TLS shared fou
 | --- | --: | --: | --: |
 | 150 sessions, 500 operations/s, 30 s | 2,071 | 1,827 | 1,997 |
 | 6,000 sessions, 600 operations/s, 200 s | 1,598 | | 1,532 |
+| 5,000 sessions, both clusters at saturation, 150 s | 1,707 | 1,349 | |
 
-So 8,192 shards on three lightly loaded nodes cost 9%. In a profile, marking the heap took six times as long with them.
+At saturation that is 1.27 times the operations per core, and push p99 fell from 184 to 145 ms. But 8,192 shards on three lightly loaded nodes cost 9%. In a profile, marking the heap took six times as long with them.
+
+Without any extra cost for many sessions, an operation takes about 1,040 µs in the profile above. The handshake in crypto/tls has 259 of them, the
+sockets of clients about 130, and calls, Raft and the log 251. No function of this project outside the workers exceeds 1%.
 
 ## Messages between nodes
 
