@@ -1,0 +1,22 @@
+package proxy
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/knownbug"
+)
+
+func TestPushLog_refusesACopy(t *testing.T) {
+	log, push := newPushLog(), &spool{memory: []byte("commands")}
+	require.False(t, log.addPush(1, push), "the advertisement preceded a restart")
+	log.addAdvertisement(1)
+	require.True(t, log.addPush(1, push))
+	log.addAdvertisement(2)
+	require.False(t, log.addPush(1, push))
+	log.addAdvertisement(1) // This is another command of the token.
+	knownbug.ExpectFailure(t, "a push can be applied twice through gitfleet proxy behind an HTTP proxy without a header", func(t require.TestingT) {
+		require.False(t, log.addPush(1, push))
+	})
+}
