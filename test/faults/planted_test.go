@@ -109,3 +109,17 @@ func buildWithPatch(t *testing.T, patchPath, packagePath string, goCommand ...st
 	require.NoError(t, err, "%s", output)
 	return executable
 }
+
+// The tests above are too slow to run by default, so this one notices a patch that a change has outdated.
+func TestPlantedBugsMatchTheSource(t *testing.T) {
+	patchPaths, err := filepath.Glob("testdata/*.patch")
+	simulationPaths, simulationErr := filepath.Glob("testdata/simulation/*.patch")
+	require.NoError(t, errors.Join(err, simulationErr))
+	require.NotEmpty(t, patchPaths)
+	for _, patchPath := range append(patchPaths, simulationPaths...) {
+		command := exec.Command("git", "apply", "--check", filepath.Join("test/faults", patchPath))
+		command.Dir = "../.."
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s: %s", patchPath, output)
+	}
+}

@@ -75,6 +75,7 @@ func startServer(t *testing.T, scheme string, config Config) testServer {
 	listener, err := Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	server := testServer{Server: New(config), t: t, address: listener.Addr().String(), clientTLS: clientTLS}
+	server.acceptorCount = 1 // Each further one can exceed MaxConnections by one more, depending on the machine's CPUs.
 	go server.Serve(listener)
 	t.Cleanup(func() {
 		_ = server.Shutdown(t.Context()) // The context has ended, so it aborts every connection.

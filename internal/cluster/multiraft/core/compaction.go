@@ -22,7 +22,10 @@ type compactionState struct {
 	lastEntryTick uint64
 	// The last paced checkpoint started when the log ended at lastCheckpointOffset.
 	lastCheckpointOffset uint64
-	// Up to creditTick, each tick has added the number of groups with unsaved entries to checkpointCredit.
+	// peakGroupCount is the highest recent number of groups with unsaved entries, which was last seen at peakTick.
+	// The current number falls with each checkpoint, so at its pace the last of n groups would wait log(n) periods.
+	peakGroupCount, peakTick uint64
+	// Up to creditTick, each tick has added peakGroupCount to checkpointCredit.
 	// A paced checkpoint costs checkpointTicks of it.
 	checkpointCredit, creditTick uint64
 	// startOffset is the start of the log after the last truncation.
@@ -63,8 +66,11 @@ func (n *Node) scheduleCheckpoints() {
 		}
 	}
 	c := &n.compaction
+	if activeCount >= c.peakGroupCount || n.now-c.peakTick >= checkpointTicks {
+		c.peakGroupCount, c.peakTick = activeCount, n.now
+	}
 	if elapsed := n.now - c.creditTick; elapsed >= checkpointBatchTicks {
-		c.checkpointCredit, c.creditTick = min(c.checkpointCredit, checkpointTicks)+min(elapsed, 2*checkpointBatchTicks)*activeCount, n.now
+		c.checkpointCredit, c.creditTick = min(c.checkpointCredit, checkpointTicks)+min(elapsed, 2*checkpointBatchTicks)*c.peakGroupCount, n.now
 	}
 	if oldest == nil || runningCount >= maxRunningCheckpoints {
 		return
