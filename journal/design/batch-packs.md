@@ -70,6 +70,22 @@ took about 22 µs for each push: 7 in the owner and 15 in the actor's worker.
 
 A wrong guess: the checkpoint was expected to need a redesign. With the packs outside the log, it took 2 s in a minute.
 
+## Results
+
+84920e2 on a quiet 32-core machine: three nodes with `--cpus 7` on 22 cores and one disk, plain HTTP, one run each.
+
+| Load | Pushes/s | p50; p99, ms | Refused | Server cores |
+| --- | --: | --: | --: | --: |
+| 5,000 writers of 1.4 KB with `push_refs`, 120 s | 7,834 | 639; 844 | 983 | 13.7 |
+| 1,000 writers of 1 to 10 files, unrestricted, 20 s | 6,584 | 110; 479 | 0 | 6.7 |
+| The same after step 2, with `--cpus 7` and with `--cpus 22` | 5,111; 4,705 | | 39; 0 | 8.0; 7.2 |
+
+The first load misses the condition of no refusal. The one recorded error was a 429 of the gateway's queue `continuation` in the fifth second.
+
+Its limit is no longer serial. `Prepare` took 12% of one core, which would allow about 60,000 pushes/s. Validation and merging took 8.2 cores in six
+workers, which is the share of one repository on a node with 7 CPUs. Of that, loading delta bases is 49%. Lookups, which are partly within it, had grown to 25%
+after 100 s, when the rate was down from 7,900 to 7,200. At 1.7 ms for each push, 22 cores allow 12,600 a second, so the goal of 15,200 needs cheaper bases.
+
 ## Testing
 
 The model test of collections now commits batch packs before, during and after collections. In 150 histories it stored 4,074 and refused 8,616.
