@@ -59,7 +59,9 @@ func runScript(t *testing.T, path, body string, statusCodes []int, describe func
 		if transmissions <- describe(exchange, request); index >= len(statusCodes) || statusCodes[index] == abort {
 			panic(http.ErrAbortHandler)
 		}
-		exchange.WriteHeader(statusCodes[index])
+		if exchange.WriteHeader(statusCodes[index]); exchange.Head.ResolvesAttempt && statusCodes[index] == http.StatusOK {
+			_, _ = io.WriteString(exchange, "ok refs/heads/topic") // The client compares the result.
+		}
 	})
 	statusCode, response := sendPost(t, url+path, body)
 	var described []string
@@ -94,6 +96,8 @@ func TestForwardPush_resendsOnlyWhatCannotBeApplied(t *testing.T) {
 				defer mutex.Unlock()
 				if exchange.Head.ResolvesAttempt {
 					assert.Equal(t, last, *exchange.Head.Attempt)
+					body, _ := io.ReadAll(request.Body) // A failure leaves a part.
+					assert.Equal(t, push, body)
 					return "resolve"
 				}
 				for range 2 {

@@ -49,6 +49,20 @@ func TestProxy_hidesAnInterruption(t *testing.T) {
 		require.ErrorContains(t, err, "[remote rejected] main -> main/nested")
 		require.Empty(t, a.RunGit("ls-remote", "origin", "topic"))
 	})
+	for name, size := range map[string]int{"small": 100, "large": 3 << 20} {
+		t.Run("a ref outside push_refs stays rejected in a "+name+" push", func(t *testing.T) {
+			a, before := startAgent(t, proxy, "denied/"+name), proxy.ReadMetric(appliedResolutions)
+			var token api.Token
+			node.Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Repo: a.repository.Name, Access: api.AccessPush, PushRefs: []string{"refs/land/main"}}, &token)
+			tip := a.CommitFile("file", testcluster.GenerateBytes(1, size))
+			relay.breakAt("unpack ok", func(func()) {})
+			_, err := a.TryGit("push", proxy.WithToken(token.Token).GetRemote(a.repository.Name), "main:refs/heads/denied", "main:refs/land/main")
+			require.ErrorContains(t, err, "[remote rejected] main -> denied (the token may not change this ref")
+			require.ErrorContains(t, err, a.firstCommit[:7]+".."+tip[:7]+"  main -> refs/land/main")
+			require.Equal(t, tip+"\trefs/heads/main", a.RunGit("ls-remote", "--heads", "origin"))
+			require.Greater(t, proxy.ReadMetric(appliedResolutions), before)
+		})
+	}
 	t.Run("a delayed push is never applied", func(t *testing.T) {
 		a, before := startAgent(t, proxy, "agents/delayed"), proxy.ReadMetric(abortedResolutions)
 		tip, deliveries := a.CommitFile("file", []byte("content")), make(chan func(), 1)

@@ -45,29 +45,38 @@ func (c *Call) pushAllowedUpdates(ctx context.Context, request *shardapi.PushReq
 	if c.CheckUpdates(request.Updates) == nil {
 		return c.Push(ctx, request)
 	}
-	allowed, denial := *request, c.describeDenial()
-	allowed.Updates = nil
-	var originalIndexes []int
-	rejections := make([]string, len(request.Updates))
-	for index, update := range request.Updates {
-		if rejections[index] = denial; c.Claims.AllowsUpdate(update) {
-			allowed.Updates, originalIndexes = append(allowed.Updates, update), append(originalIndexes, index)
-			rejections[index] = protocol.AtomicReason
-		}
-	}
+	allowed := *request
+	allowed.Updates = slices.DeleteFunc(slices.Clone(request.Updates), func(update model.RefUpdate) bool { return !c.Claims.AllowsUpdate(update) })
 	// Deletions alone would be applied without the pack, while the client may still be sending it.
 	hasUnusedPack := (request.Pack != nil || request.Spool != nil) && !(&protocol.PushRequest{Updates: allowed.Updates}).HasPack()
 	if request.Atomic || hasUnusedPack || len(allowed.Updates) == 0 {
-		return &model.PushResult{Rejections: rejections}, nil
+		return c.addDenials(request.Updates, &model.PushResult{Rejections: slices.Repeat([]string{protocol.AtomicReason}, len(allowed.Updates))})
 	}
 	result, err := c.Push(ctx, &allowed)
-	if err != nil || result.UnpackError != "" {
-		return result, err
+	if err != nil {
+		return nil, err
 	}
-	for index, originalIndex := range originalIndexes {
-		if rejections[originalIndex] = ""; result.Rejections != nil {
-			rejections[originalIndex] = result.Rejections[index]
+	return c.addDenials(request.Updates, result)
+}
+
+// addDenials converts the result of the updates that the token may make into that of all updates.
+func (c *Call) addDenials(updates []model.RefUpdate, result *model.PushResult) (*model.PushResult, error) {
+	if result.UnpackError != "" {
+		return result, nil
+	}
+	rejections := slices.Repeat([]string{c.describeDenial()}, len(updates))
+	var originalIndexes []int
+	for index, update := range updates {
+		if c.Claims.AllowsUpdate(update) {
+			rejections[index], originalIndexes = "", append(originalIndexes, index)
 		}
+	}
+	isForeign := func(landing model.Landing) bool { return landing.UpdateIndex >= len(originalIndexes) }
+	if count := len(result.Rejections); count != 0 && count != len(originalIndexes) || slices.ContainsFunc(result.Landings, isForeign) {
+		return nil, status.Errorf(status.OutcomeUnknown, "the result is not that of a push with %d allowed updates", len(originalIndexes))
+	}
+	for index, reason := range result.Rejections {
+		rejections[originalIndexes[index]] = reason
 	}
 	for index := range result.Landings {
 		result.Landings[index].UpdateIndex = originalIndexes[result.Landings[index].UpdateIndex]

@@ -40,12 +40,13 @@ func (r *Request) serveProxied(ctx context.Context, call *gitservice.Call, respo
 	case r.Operation == Fetch && head.StartsCommand:
 		err := admitFetch(ctx, call)
 		return err != nil, err
-	case r.Operation == Push && head.ResolvesAttempt:
-		return true, resolvePush(ctx, call, head, response)
 	case r.Operation == Push:
 		var delivery gitservice.Delivery = sentOnce{}
-		if !r.isSentOnce() {
+		if head.MayBeResent {
 			delivery, r.directory = r, call.Directory
+		}
+		if head.ResolvesAttempt {
+			return true, r.resolvePush(ctx, call, delivery, response)
 		}
 		return true, call.ReceivePack(shardapi.WithAttemptSource(ctx, r.Tunnel), delivery, r.Input, response)
 	}
@@ -80,24 +81,16 @@ func admitFetch(ctx context.Context, call *gitservice.Call) error {
 	return err
 }
 
-func resolvePush(ctx context.Context, call *gitservice.Call, head *tunnel.RequestHead, response *Response) error {
-	if head.Attempt == nil {
+func (r *Request) resolvePush(ctx context.Context, call *gitservice.Call, delivery gitservice.Delivery, response *Response) error {
+	attempt := r.Tunnel.Head.Attempt
+	if attempt == nil {
 		return status.Errorf(status.Invalid, "the request to resolve an attempt names none")
 	}
-	if err := call.Reservation.Enter(ctx, call.Admission.Continuation); err != nil {
-		return err
+	isApplied, err := call.ResolvePush(ctx, *attempt, delivery, r.Input, response)
+	if err == nil && !isApplied {
+		response.Send(Header{StatusCode: http.StatusNoContent, ContentType: PushResultType}, nil)
 	}
-	result, isApplied, err := call.Backend.ResolvePush(ctx, call.Target, *head.Attempt)
-	if err != nil {
-		return err
-	}
-	call.Reservation.Leave()
-	header := Header{ContentType: "application/octet-stream"}
-	if !isApplied {
-		header.StatusCode = http.StatusNoContent
-	}
-	response.Send(header, result)
-	return nil
+	return err
 }
 
 // AcceptsOffers implements packstream.Offerer.

@@ -69,8 +69,8 @@ type RequestHead struct {
 	MayBeResent bool `msg:"x,omitempty"`
 	// Attempt is the request id of a Git push. If it is nil, the node proposes one.
 	Attempt *model.Attempt `msg:"a,omitempty"`
-	// ResolvesAttempt asks for the outcome of Attempt instead of a push. The answer is 200 with an encoded
-	// model.PushResult, or 204 if Attempt is never applied.
+	// ResolvesAttempt asks for the outcome of Attempt instead of a push. The body is that of the push.
+	// The answer is 200 with its report, or 204 if Attempt is never applied.
 	ResolvesAttempt bool `msg:"v,omitempty"`
 }
 
