@@ -379,6 +379,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The copy of a landing without a ref event undid a rewind](bugs/resent-landing-without-event.md)
 - [A proxy's copy was applied after a restart of the owner](bugs/resent-push-after-restart.md)
 - [Resent pushes were applied twice](bugs/resent-push-applied-twice.md)
+- [The proxy reported a denied ref as pushed](bugs/resolved-push-denied-ref.md)
 - [A repeated restore left forks without their parent](bugs/restore-after-failed-parent.md)
 - [A restore called unreadable forks present](bugs/restore-after-lost-ancestor.md)
 - [A backup of cluster version 5 was not restored correctly before the rise](bugs/restore-before-the-rise.md)
