@@ -40,6 +40,8 @@ func startSplitCluster(t *testing.T) *splitCluster {
 	c.WaitUntilHealthy()
 	s.survivor.Stop()
 	waitUntilDemoted(c, s.survivor)
+	// A node that is killed before it has written the commit of the demotion waits for the demoted voter. This write follows that record in both logs.
+	s.old[0].CreateRepository("other/after-demotion")
 	c.KillAll()
 	s.survivor.Start()
 	return s

@@ -56,6 +56,8 @@ func TestProxy_refusesBannedNodesThatFormAQuorum(t *testing.T) {
 		isVoter := func(shard api.UnhealthyShard) bool { return slices.Contains(shard.Voters, survivor.ID) }
 		return status.LeaderlessShards+status.UnknownShards == 0 && len(status.UnhealthyShards) > 0 && !slices.ContainsFunc(status.UnhealthyShards, isVoter)
 	})
+	// A node that is killed before it has written the commit of the demotion waits for the demoted voter. This write follows that record in both logs.
+	lost[0].CreateRepository("other/after-demotion")
 	cluster.KillAll()
 	survivor.Start()
 	recoveryID := survivor.ForceRecover(lost...).RecoveryID
