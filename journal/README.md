@@ -285,6 +285,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An interrupted snapshot destroyed the replica's own versions](bugs/interrupted-snapshots.md)
 - [JGit resends a push whose response was lost](bugs/jgit-resends-push.md)
 - [JGit gets an unknown outcome for an exceeded quota](bugs/jgit-unknown-rejection.md)
+- [Two tests killed the voters before they had stored a demotion's commit](bugs/kill-before-commit-of-demotion.md)
 - [A lagging node with a full disk never freed it](bugs/lagging-full-disk.md)
 - [A merge above a limit got 409](bugs/landing-limit-status.md)
 - [A landing REST commit undid a concurrent mode change](bugs/landing-mode.md)
