@@ -58,6 +58,7 @@ func newScenarioCommand(name, summary string, s scenario.Scenario, addScenarioFl
 	flags.StringVar(&r.proxies.Program, "proxy-program", "", "reach a running cluster through proxies of this gitfleet binary, started on this machine")
 	addCountFlag(flags, &r.proxies.Count, "proxies", 8, "proxies of a +proxy target or of --proxy-program; each repository uses one")
 	addCountFlag(flags, &r.proxies.FirstPort, "proxy-port", 8700, "port of the first proxy")
+	flags.BoolVar(&r.proxies.HasPackCache, "proxy-cache", true, "give each proxy a pack cache in $TMPDIR, as its systemd unit does")
 	flags.DurationVar(&r.timeout, "timeout", 2*time.Minute, "timeout of one operation")
 	flags.BoolVar(&r.isPostQuantum, "post-quantum", false, "negotiate X25519MLKEM768 instead of X25519")
 	flags.BoolVar(&r.poolsConnections, "pool-connections", false, "reuse connections between operations, as a proxy does")

@@ -32,6 +32,7 @@ type ProxyConfig struct {
 	Program          string
 	Count, FirstPort int
 	CertificateFile  string
+	HasPackCache     bool
 	// Timeout is that of gitclient.Endpoint.
 	Timeout time.Duration
 }
@@ -52,6 +53,9 @@ func (d *Deployment) StartProxies(ctx context.Context, config ProxyConfig) (_ *P
 		}
 		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(config.FirstPort+index))
 		command := exec.Command(config.Program, "proxy", "--listen="+address, "--url="+strings.Join(seeds, ","), "--ca-file="+config.CertificateFile, "--log-level=error")
+		if config.HasPackCache {
+			command.Args = append(command.Args, "--cache-dir="+os.TempDir()) // Its files are unlinked.
+		}
 		command.Stderr, command.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=2")
 		exited := make(chan struct{})
 		if err := localcluster.StartChild(command, func(error) { close(exited) }); err != nil {
