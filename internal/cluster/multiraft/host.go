@@ -86,7 +86,7 @@ type Host struct {
 	// A shard's element of shardMutexes is acquired first, and also covers the destruction of its state, which removals counts.
 	shardMutexes    [64]sync.Mutex
 	removals        sync.WaitGroup
-	groups          sync.Map // model.ShardID -> *Group
+	groups          model.ShardTable[Group]
 	changedShards   shardSet
 	requestCounts   shardCounter
 	applicationPool *idlepool.Pool[*application]
@@ -182,6 +182,9 @@ func (h *Host) openGroup(shard model.ShardID, bootstrapVoters []model.NodeID, in
 	if h.ctx.Err() != nil {
 		return status.Errorf(status.Unavailable, "cannot open shard %d on a closed host", shard)
 	}
+	if shard > model.MaxShardCount {
+		return status.Errorf(status.Invalid, "cannot open shard %d: the limit is %d", shard, model.MaxShardCount)
+	}
 	if h.GetGroup(shard) != nil {
 		return nil
 	}
@@ -198,7 +201,7 @@ func (h *Host) openGroup(shard model.ShardID, bootstrapVoters []model.NodeID, in
 			initializeReplica(a.replica)
 		}
 	})
-	h.groups.Store(shard, &Group{host: h, shard: shard, replica: a.replica, application: a})
+	h.groups.GetSlot(shard).Store(&Group{host: h, shard: shard, replica: a.replica, application: a})
 	h.changedShards.add(shard)
 	a.goroutines.Add(1)
 	h.applicationPool.Go(a)
@@ -220,7 +223,7 @@ func (h *Host) Remove(shard model.ShardID) error {
 	h.lifecycleMutex.Unlock() // Removals share their syncs, and do not delay the opening of other shards.
 	h.executor.submitAndWait(func() { h.node.StopReplica(group.replica) })
 	group.application.stop()
-	h.groups.Delete(shard)
+	h.groups.GetSlot(shard).Store(nil)
 	h.changedShards.add(shard)
 	// On a full disk the tombstone becomes durable only after Destroy has freed space.
 	ctx, cancel := context.WithTimeout(h.ctx, tombstoneSyncTimeout)
@@ -242,18 +245,13 @@ func (h *Host) lockShard(shard model.ShardID) *sync.Mutex {
 }
 
 // GetGroup returns the replica of shard, or nil. It takes no lock.
-func (h *Host) GetGroup(shard model.ShardID) *Group {
-	value, _ := h.groups.Load(shard)
-	group, _ := value.(*Group)
-	return group
-}
+func (h *Host) GetGroup(shard model.ShardID) *Group { return h.groups.Load(shard) }
 
 // ListGroups returns the shards that have a replica on this node, in ascending order.
 func (h *Host) ListGroups() (shards []model.ShardID) {
 	for shard := range h.groups.Range {
-		shards = append(shards, shard.(model.ShardID))
+		shards = append(shards, shard)
 	}
-	slices.Sort(shards)
 	return shards
 }
 
@@ -309,7 +307,7 @@ func (h *Host) Close() error {
 		h.node.Close()
 	})
 	for _, group := range h.groups.Range {
-		group.(*Group).application.stop()
+		group.application.stop()
 	}
 	h.applicationPool.Close()
 	h.goroutines.Wait()

@@ -14,8 +14,6 @@ import (
 const (
 	// DefaultShardCount gives each of 1,000 nodes eight shards to lead. See journal/design/sleeping-groups.md.
 	DefaultShardCount = 8192
-	// maxShardCount keeps the whole map within one log entry and one RPC.
-	maxShardCount = 32768
 	// bootstrapTerm is the Raft term of a new group until its first election.
 	bootstrapTerm = 1
 )
@@ -46,9 +44,9 @@ type Initialization struct {
 // groups when it is told to, or when it sees that a seed has. A node therefore bootstraps only
 // in a process that was empty before the cluster existed, never after losing its disk.
 func (c *Client) Initialize(ctx context.Context, shardCount int) (*Initialization, error) {
-	if len(c.addresses) == 0 || shardCount < 1 || shardCount > maxShardCount {
+	if len(c.addresses) == 0 || shardCount < 1 || shardCount > model.MaxShardCount {
 		return nil, status.Errorf(status.Invalid, "got %d nodes and %d shards, expected at least 1 node and 1 to %d shards",
-			len(c.addresses), shardCount, maxShardCount)
+			len(c.addresses), shardCount, model.MaxShardCount)
 	}
 	created, err := c.prepareCluster(ctx, shardCount)
 	if err != nil {

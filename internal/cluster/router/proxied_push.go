@@ -41,11 +41,10 @@ func (r *Router) ResolvePush(ctx context.Context, target shardapi.Target, attemp
 
 // GetKnownRoute returns the node that last answered for shard, and a recent base index of it. Each is 0 if there is none.
 func (r *Router) GetKnownRoute(shard model.ShardID) (leader model.NodeID, baseIndex uint64) {
-	value, found := r.routes.Load(shard)
-	if !found {
+	route := r.routes.Load(shard)
+	if route == nil {
 		return 0, 0
 	}
-	route := value.(*route)
 	if int64(time.Since(processStart)) < route.base.expiry.Load() {
 		baseIndex = route.base.index.Load()
 	}

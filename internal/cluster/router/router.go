@@ -46,7 +46,7 @@ var retryCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 type Router struct {
 	network   *transport.Network
 	directory model.Directory
-	routes    sync.Map // model.ShardID -> *route
+	routes    model.ShardTable[route]
 	latencies sync.Map // model.NodeID -> *nodeLatency
 }
 
@@ -67,11 +67,14 @@ func New(network *transport.Network, directory model.Directory) *Router {
 }
 
 func (r *Router) getRoute(shard model.ShardID) *route {
-	value, found := r.routes.Load(shard)
-	if !found {
-		value, _ = r.routes.LoadOrStore(shard, new(route))
+	if shard > model.MaxShardCount { // It is part of an id that a client has made up.
+		return new(route)
 	}
-	return value.(*route)
+	slot := r.routes.GetSlot(shard)
+	if slot.Load() == nil {
+		slot.CompareAndSwap(nil, new(route))
+	}
+	return slot.Load()
 }
 
 // getPresumedLeader avoids a node that the map does not list as live. Otherwise each gateway would

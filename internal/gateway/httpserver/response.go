@@ -81,6 +81,11 @@ func (r *response) WriteHeader(statusCode int) {
 // Field is a header field with a canonical name.
 type Field = struct{ Name, Value string }
 
+// FieldAdder is an http.ResponseWriter of another server for which WriteHead needs no header map.
+type FieldAdder interface {
+	AddField(name, value string)
+}
+
 // WriteHead is writer.WriteHeader for a response that has only the given fields. contentLength is
 // negative if it is unknown. On this server it needs no header map.
 func WriteHead(writer http.ResponseWriter, statusCode int, contentLength int64, fields []Field) {
@@ -92,8 +97,12 @@ func WriteHead(writer http.ResponseWriter, statusCode int, contentLength int64, 
 		}
 		return
 	}
+	setField := func(name, value string) { writer.Header().Set(name, value) }
+	if adder, isAdder := writer.(FieldAdder); isAdder {
+		setField = adder.AddField
+	}
 	for _, field := range fields {
-		writer.Header().Set(field.Name, field.Value)
+		setField(field.Name, field.Value)
 	}
 	writer.WriteHeader(statusCode)
 }

@@ -33,22 +33,36 @@ const (
 // framePool implements mem.BufferPool. gRPC's own would clear a buffer of 1 MiB for each full frame.
 type framePool struct{}
 
-const pooledFrameBytes = MaxDataBytes + 2<<10
+// A buffer has one of these capacities, unless it is larger. gRPC returns none of up to 1 KiB to its pool.
+const (
+	smallFrameBytes = 4 << 10
+	fullFrameBytes  = MaxDataBytes + 2<<10
+)
 
-var frameBuffers = sync.Pool{New: func() any { return new(make([]byte, pooledFrameBytes)) }}
+var (
+	smallFrameBuffers = sync.Pool{New: func() any { return new(make([]byte, smallFrameBytes)) }}
+	fullFrameBuffers  = sync.Pool{New: func() any { return new(make([]byte, fullFrameBytes)) }}
+)
 
-func (framePool) Get(length int) *[]byte {
-	if length < MaxDataBytes/4 || length > pooledFrameBytes {
+func (framePool) Get(length int) (buffer *[]byte) {
+	switch {
+	case length <= smallFrameBytes:
+		buffer = smallFrameBuffers.Get().(*[]byte)
+	case length >= MaxDataBytes/4 && length <= fullFrameBytes:
+		buffer = fullFrameBuffers.Get().(*[]byte)
+	default:
 		return new(make([]byte, length))
 	}
-	buffer := frameBuffers.Get().(*[]byte)
 	*buffer = (*buffer)[:length]
 	return buffer
 }
 
 func (framePool) Put(buffer *[]byte) {
-	if cap(*buffer) == pooledFrameBytes {
-		frameBuffers.Put(buffer)
+	switch cap(*buffer) {
+	case smallFrameBytes:
+		smallFrameBuffers.Put(buffer)
+	case fullFrameBytes:
+		fullFrameBuffers.Put(buffer)
 	}
 }
 

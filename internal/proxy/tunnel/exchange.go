@@ -149,6 +149,13 @@ func (e *Exchange) StartAttempt(ctx context.Context, baseIndex uint64) (model.At
 // Header implements http.ResponseWriter.
 func (e *Exchange) Header() http.Header { return e.responseHeader }
 
+// AddField implements httpserver.FieldAdder.
+func (e *Exchange) AddField(name, value string) {
+	if !e.isHeadComplete {
+		e.response.Fields = append(e.response.Fields, Field{name, value})
+	}
+}
+
 // WriteHeader implements http.ResponseWriter.
 func (e *Exchange) WriteHeader(statusCode int) {
 	if e.isHeadComplete {
@@ -156,7 +163,7 @@ func (e *Exchange) WriteHeader(statusCode int) {
 	}
 	for name, values := range e.responseHeader {
 		for _, value := range values {
-			e.response.Fields = append(e.response.Fields, Field{name, value})
+			e.AddField(name, value)
 		}
 	}
 	e.isHeadComplete, e.response.StatusCode = true, statusCode

@@ -4,7 +4,6 @@
 package kernel
 
 import (
-	"sync"
 	"time"
 
 	"gitfleet/internal/cluster/clock"
@@ -49,7 +48,7 @@ type Node struct {
 	Config *Config
 	Router *router.Router
 
-	shards sync.Map // model.ShardID -> *Shard
+	shards model.ShardTable[Shard]
 	// openFeatures has a function for each Feature, which returns its element of Shard.bindings.
 	openFeatures []func(*Shard) any
 	requests     requestCounter
@@ -109,8 +108,8 @@ func (n *Node) findLeaderOfAnyEpoch(findShard func(shardCount int) model.ShardID
 
 // GetShard fails unless this node has a replica of the shard id.
 func (n *Node) GetShard(id model.ShardID) (*Shard, error) {
-	if value, found := n.shards.Load(id); found {
-		return value.(*Shard), nil
+	if shard := n.shards.Load(id); shard != nil {
+		return shard, nil
 	}
 	return nil, replica.NewNoReplicaError(id)
 }

@@ -51,8 +51,8 @@ func (n *Node) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.Stat
 	}
 	s.tasks = nil
 	s.Replica.AddTask(&s.loops.termTask, MaintenanceDelay, s.wakeLoopsInNewTerm)
-	n.shards.Store(id, s)
-	context.AfterFunc(s.Replica.Context(), func() { n.shards.CompareAndDelete(id, s) })
+	n.shards.GetSlot(id).Store(s)
+	context.AfterFunc(s.Replica.Context(), func() { n.shards.GetSlot(id).CompareAndSwap(s, nil) })
 	return s.Replica, nil
 }
 
