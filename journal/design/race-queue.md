@@ -22,7 +22,7 @@ If any of its guesses is wrong, a request is late or a push loses, as it could b
 | A winner that pushes again without a fetch? | Within a second of its win, its advertisement waits until the current turn ends, even if it has never lost | It needs no rebase, so it wins every time. While only losers waited, one of 32 real loops of `git push \|\| git pull --rebase` had all 247 wins; without any queue 26 had none. Such a loop makes two attempts for a win |
 | Who waits, owner or gateway? | The owner answers `queued`. The gateway returns its slots, calls `WaitForTurn`, and repeats the read | A wait inside the read holds one of the 128 slots of the repository, and uses a term report from before the wait |
 | A stalled writer? | Its turn ends after four average turns, within 50 ms and 2 s. It gets no further turn before its next attempt | |
-| All writers stalled? | Four turns without a push release every waiter | Agents that run tests between pull and push gain nothing from turns |
+| All writers stalled? | Four turns without a push release every waiter, and suspend the queue until the next rejection | Agents that run tests between pull and push gain nothing from turns |
 | The longest wait? | 20 s for git, and 3 s for other clients | A listing has no keepalive, and Node.js closes a connection after 5 idle seconds |
 
 ## Measurements
@@ -51,6 +51,6 @@ The owner's cache of recent pushes has four, so the actor plans that fetch. The 
 
 ## Limits
 
-- A loss at the advertisement names no branch. It is attributed to the token's last contended branch, or else to the repository's. A push that was merely up to date looks the same.
+- A loss at the advertisement names no branch. It is attributed to the token's last contended branch, or else to the repository's. A push that was merely up to date looks the same, [until its turn has passed](../bugs/race-without-writers.md).
 - The first push of a token that has not lost overtakes the queue, and costs the writer whose turn it is one attempt.
 - A queue completes one client's cycle at a time. Only [landing](landing-by-merge.md) is faster, which is why a rejection names it.

@@ -3,7 +3,6 @@ package racequeue
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"gitfleet/internal/model"
@@ -17,17 +16,19 @@ const (
 	minTurnTimeout, maxTurnTimeout = 50 * time.Millisecond, 2 * time.Second
 	initialTurnDuration            = 100 * time.Millisecond
 	averagedTurnCount              = 8
-	// After maxIdleTurnCount consecutive turns without a push, waiting evidently gains nothing, and all waiters are released.
+	// After maxIdleTurnCount consecutive turns without a push, waiting evidently gains nothing, and the queue is suspended.
 	maxIdleTurnCount = 4
 	maxWaiterCount   = 4096
 )
 
 // queue orders the writers of one branch. It has waiters only while a writer has the turn.
 type queue struct {
-	// mutex is that of the repository. The caller of each method holds it.
-	mutex       *sync.Mutex
+	// The caller of each method holds the mutex of repository.
+	repository  *repository
 	contendedAt time.Time
 	waiters     []waiter
+	// isSuspended lets nobody wait until the next rejection, so that turns without a push cannot prolong a race.
+	isSuspended bool
 
 	// turnEnd is closed when the current turn ends, and nil if there is none.
 	turnEnd       chan struct{}
@@ -43,8 +44,8 @@ type waiter struct {
 	turnStart chan struct{}
 }
 
-func newQueue(mutex *sync.Mutex) *queue {
-	return &queue{mutex: mutex, turnDuration: initialTurnDuration}
+func newQueue(r *repository) *queue {
+	return &queue{repository: r, turnDuration: initialTurnDuration}
 }
 
 func (q *queue) hasTurn() bool { return q.turnEnd != nil }
@@ -53,10 +54,11 @@ func (q *queue) beginTurn(token model.TokenID) {
 	turnEnd := make(chan struct{})
 	q.turnEnd, q.holder, q.turnStart = turnEnd, token, time.Now()
 	q.turnTimer = time.AfterFunc(min(max(turnTimeoutFactor*q.turnDuration, minTurnTimeout), maxTurnTimeout), func() {
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
+		q.repository.mutex.Lock()
+		defer q.repository.mutex.Unlock()
 		if q.turnEnd == turnEnd {
 			q.idleTurnCount++
+			q.repository.recordIdleTurn(token)
 			q.endTurn()
 		}
 	})
@@ -79,7 +81,7 @@ func (q *queue) endTurn() {
 		for _, released := range q.waiters {
 			close(released.turnStart)
 		}
-		q.waiters, q.idleTurnCount = nil, 0
+		q.waiters, q.idleTurnCount, q.isSuspended = nil, 0, true
 	}
 	if len(q.waiters) > 0 {
 		next := q.waiters[0]
@@ -102,14 +104,14 @@ func (q *queue) waitForTurn(ctx context.Context, token model.TokenID, isPush boo
 		signal = make(chan struct{})
 		q.waiters = append(q.waiters, waiter{token, signal})
 	}
-	q.mutex.Unlock()
+	q.repository.mutex.Unlock()
 	select {
 	case <-signal:
-		q.mutex.Lock()
+		q.repository.mutex.Lock()
 		return
 	case <-ctx.Done():
 	case <-time.After(timeout):
 	}
-	q.mutex.Lock()
+	q.repository.mutex.Lock()
 	q.waiters = slices.DeleteFunc(q.waiters, func(w waiter) bool { return w.turnStart == signal })
 }

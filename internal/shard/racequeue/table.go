@@ -6,6 +6,7 @@
 package racequeue
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -48,6 +49,9 @@ type writer struct {
 	attemptCount int
 	expiresAt    time.Time
 	hasLost      bool
+	// isBystander is set once the token's advertisements have proved to be no sign of a loss: it has pushed to another
+	// branch, or has let its turn pass and never pushed to this one. They count again after a rejection or the expiry.
+	isBystander bool
 	// wonAt is when the token last moved a contended branch.
 	wonAt time.Time
 	// branch is the last contended branch that the token has pushed to, or "".
@@ -115,18 +119,26 @@ func (r *repository) getWriter(token model.TokenID) *writer {
 
 // findRace returns the queue of the branch for which w probably races, or nil.
 func (r *repository) findRace(w *writer) *queue {
-	if q := r.findQueue(w.branch); q != nil {
+	if q := cmp.Or(r.findQueue(w.branch), r.findQueue(r.latest)); q != nil && !q.isSuspended {
 		return q
 	}
-	return r.findQueue(r.latest)
+	return nil
+}
+
+// recordIdleTurn follows a turn of token that has ended without a push.
+func (r *repository) recordIdleTurn(token model.TokenID) {
+	if w := r.findWriter(token); w != nil && w.branch == "" {
+		w.isBystander, w.attemptCount = true, 0
+	}
 }
 
 // RecordAdvertisement follows a push advertisement for token.
 func (t *Table) RecordAdvertisement(name string, token model.TokenID) {
 	if r := t.lockRepository(name); r != nil {
 		defer r.mutex.Unlock()
-		w := r.getWriter(token)
-		w.attemptCount, w.expiresAt = w.attemptCount+1, time.Now().Add(raceTimeout)
+		if w := r.getWriter(token); !w.isBystander {
+			w.attemptCount, w.expiresAt = w.attemptCount+1, time.Now().Add(raceTimeout)
+		}
 	}
 }
 
@@ -158,7 +170,7 @@ func (t *Table) RecordPush(name string, token model.TokenID, isFromGit bool, upd
 		r.recordLoss(r.getWriter(token), updates[staleIndex].Name)
 	case w == nil || !isFromGit:
 	case r.queues[wonBranch] == nil:
-		w.attemptCount = max(w.attemptCount-1, 0)
+		w.attemptCount, w.isBystander, w.expiresAt = max(w.attemptCount-1, 0), true, time.Now().Add(raceTimeout)
 	default:
 		if w.branch, w.wonAt, w.expiresAt = wonBranch, time.Now(), time.Now().Add(winnerTimeout); !w.hasLost {
 			w.attemptCount = max(w.attemptCount-1, 0)
@@ -179,10 +191,10 @@ func (r *repository) recordLoss(w *writer, branch string) {
 		if len(r.queues) == maxBranchCount {
 			return
 		}
-		q = newQueue(&r.mutex)
+		q = newQueue(r)
 		r.queues[branch] = q
 	}
-	q.contendedAt, r.latest = time.Now(), branch
+	q.contendedAt, q.isSuspended, r.latest = time.Now(), false, branch
 	// The advertisement may have preceded the race.
 	*w = writer{attemptCount: max(w.attemptCount, 1), expiresAt: time.Now().Add(raceTimeout), hasLost: true, branch: branch}
 }

@@ -203,3 +203,60 @@ func TestTable_Wait_leavesTheQueueWhenItsClientDoes(t *testing.T) {
 		require.Zero(t, main.measureFetchWait(t.Context(), 2))
 	})
 }
+
+// runBystanders returns how many of the fetches that follow attempt have waited. Every client repeats both each second.
+func (b *branch) runBystanders(ctx context.Context, tokens []byte, attempt func(token byte)) (delayedCount, fetchCount int) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	var clients sync.WaitGroup
+	var mutex sync.Mutex
+	for index, token := range tokens {
+		clients.Go(func() {
+			for time.Sleep(time.Duration(index) * 7 * time.Millisecond); ctx.Err() == nil; time.Sleep(time.Second) {
+				attempt(token)
+				wait := b.measureFetchWait(ctx, token)
+				mutex.Lock()
+				fetchCount, delayedCount = fetchCount+1, delayedCount+int(min(wait, 1))
+				mutex.Unlock()
+			}
+		})
+	}
+	clients.Wait()
+	return delayedCount, fetchCount
+}
+
+func TestTable_rarelyDelaysClientsThatDoNotWriteTheBranch(t *testing.T) {
+	ownTokens, sharedToken := []byte{1, 2, 3, 4, 5, 6, 7, 8}, make([]byte, 32)
+	for description, shape := range map[string]struct {
+		tokens []byte
+		// With hasWriter, token 0 keeps pushing to the branch. Without pushesTopic, each push of the others is up to date.
+		hasWriter, pushesTopic bool
+		maxDelayedShare        float64
+	}{
+		"up-to-date pushes":                    {tokens: ownTokens, maxDelayedShare: 0.005},
+		"up-to-date pushes of a shared token":  {tokens: sharedToken, maxDelayedShare: 0.005},
+		"up-to-date pushes beside a writer":    {tokens: ownTokens, hasWriter: true, maxDelayedShare: 0.1},
+		"other branches of the writer's token": {tokens: sharedToken, hasWriter: true, pushesTopic: true, maxDelayedShare: 0.005},
+	} {
+		t.Run(description, func(t *testing.T) {
+			runWithTable(t, func(t *testing.T, main *branch) {
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				main.postPush(0, -1)
+				go func() {
+					for ; shape.hasWriter && ctx.Err() == nil; time.Sleep(700 * time.Millisecond) {
+						tip, _ := main.readTip(ctx, 0, false)
+						main.push(ctx, 0, tip)
+					}
+				}()
+				delayedCount, fetchCount := main.runBystanders(ctx, shape.tokens, func(token byte) {
+					main.readTip(ctx, token, true)
+					if time.Sleep(100 * time.Millisecond); shape.pushesTopic {
+						main.table.RecordPush(name, model.TokenID{token}, true, []model.RefUpdate{{Name: "refs/heads/topic"}}, nil)
+					}
+				})
+				require.Less(t, float64(delayedCount), shape.maxDelayedShare*float64(fetchCount), "of %d fetches", fetchCount)
+			})
+		})
+	}
+}

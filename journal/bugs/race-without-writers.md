@@ -1,0 +1,26 @@
+# A race went on without any writer
+
+After one rejected push to `main`, the fetches of eight agents took 7 s instead of 0.05 s, for as long as they ran. Each had its own token and
+branch, and ran `git push && git fetch` every second with nothing to push.
+
+The [queue](../design/race-queue.md) counts an advertisement without a push as a loss, so each fetch took a turn, and let it time out. That raised the
+timeout to 2 s. Each new turn also renewed the race, so it never ended. Agents that share a token had the same delay with real pushes to their own
+branches, because a fetch was taken for the loss of another client whose push was still on its way.
+
+## Fix
+
+- After four turns without a push, the queue is suspended until the next rejection. Only rejections and moves of the branch can then prolong a race.
+- The advertisements of a token stop counting once it has pushed to another branch, or has let a turn pass without ever having pushed to the
+  contended one. A rejection makes them count again, and so does the expiry of its record, which keeps a slow writer from starving.
+
+| Option | Why not |
+|---|---|
+| Only the suspension | One writer that moves the branch often resets the count of idle turns |
+| End a race 10 s after its last rejection | A working queue has no rejections, so all writers would race again every 10 s |
+| Count an advertisement only if the branch has moved since the token's last listing | With a shared token, that listing may be another client's |
+| One wait for a token that has never pushed to the branch | A new writer that is overtaken once would leave the queue |
+
+32 real loops of `git pull --rebase && git push` on three busy cores needed 1.16 attempts for a win before and 1.13 afterwards, in one run each.
+Every writer won 8 or 9 times. A token that both races and pushes to other branches now gets a turn only after a rejection.
+
+`TestTable_rarelyDelaysClientsThatDoNotWriteTheBranch` had 30 to 97% of the fetches delayed before the fix.
