@@ -345,6 +345,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The landing after a merging pull took quadratic work](bugs/quadratic-merging-pull.md)
 - [The quota miscounted copied data](bugs/quota-of-copies.md)
 - [Copies that 679e562 made counted against the quota](bugs/quota-of-old-copies.md)
+- [A race went on without any writer](bugs/race-without-writers.md)
 - [A squash that raced with a push published the source's version of a file](bugs/racing-squash.md)
 - [A read grant outlived its repository through a fork](bugs/read-grants-through-forks.md)
 - [A reverted change landed again after 10,000 commits that were not replayed](bugs/reapplied-after-many-commits.md)
