@@ -41,6 +41,10 @@ func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Reques
 		writeJSONError(writer, status.Errorf(status.Unavailable, "this node is starting or stopping"))
 		return
 	}
+	if s.config.Cluster.IsWithdrawn() {
+		writeJSONError(writer, status.Errorf(status.Unavailable, "this node is much slower than its peers, and overloaded"))
+		return
+	}
 	serveHealth(writer, request)
 }
 

@@ -40,6 +40,7 @@ const (
 // Cluster is the node's view of cluster membership.
 type Cluster interface {
 	IsReady() bool
+	IsWithdrawn() bool
 	ListRunningNodes() []model.NodeID
 	GetStatus(ctx context.Context) (*api.Cluster, error)
 	RunOnce(ctx context.Context, idempotency *model.Idempotency, operation func() error) (isReplay bool, err error)

@@ -25,6 +25,8 @@ type modeledCluster struct {
 	nodes  []*modeledNode
 	byID   map[model.NodeID]*modeledNode
 	shards []*modeledShard
+	// hasLoadBalancer moves the clients of a withdrawn node to the others.
+	hasLoadBalancer bool
 }
 
 type modeledNode struct {
@@ -82,8 +84,15 @@ func (c *modeledCluster) runPolicies() {
 	for _, shard := range c.shards {
 		ledShards[shard.leader], totalRate = append(ledShards[shard.leader], shard), totalRate+shard.rate
 	}
+	gatewayCount := len(c.nodes)
+	if c.hasLoadBalancer {
+		gatewayCount -= c.countWithdrawn()
+	}
 	for _, node := range c.nodes {
-		cost, counts := (1-leaderCostFraction)*totalRate/float64(len(c.nodes)), map[model.ShardID]int{}
+		cost, counts := (1-leaderCostFraction)*totalRate/float64(gatewayCount), map[model.ShardID]int{}
+		if c.hasLoadBalancer && node.withdrawal.isActive {
+			cost = 0
+		}
 		for _, shard := range ledShards[node] {
 			cost += leaderCostFraction * shard.rate
 			counts[shard.ID] = int(shard.rate*stepInterval.Seconds()*(0.5+c.random.Float64()) + c.random.Float64())
@@ -93,7 +102,7 @@ func (c *modeledCluster) runPolicies() {
 		for index, peer := range node.peers {
 			peers[index] = c.readReport(peer)
 		}
-		node.runStep(c.drawDelay(node), stepInterval, counts, peers)
+		node.runStep(c.drawDelay(node), stepInterval, counts, node.utilization >= 1, peers)
 	}
 	for _, node := range c.nodes {
 		node.history = [3]report{node.own, node.history[0], node.history[1]}

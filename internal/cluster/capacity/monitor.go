@@ -43,6 +43,8 @@ type Config struct {
 	ListPeers func() []model.NodeID
 	// TakeRequestCounts returns the requests of each shard since its last call.
 	TakeRequestCounts func() map[model.ShardID]int
+	// IsRefusing reports whether the gateway refuses new operations for overload.
+	IsRefusing func() bool
 	// ReleaseLeaderships follows each step that leaves the share below 1. It calls SelectSuccessor, and must not block.
 	ReleaseLeaderships func(context.Context)
 }
@@ -162,7 +164,7 @@ func (m *Monitor) runStep(elapsed time.Duration, peers []model.NodeID) (own repo
 	requestCounts := m.config.TakeRequestCounts()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	p, previous := m.policy, m.policy.own
+	p, previous, wasWithdrawn := m.policy, m.policy.own, m.policy.withdrawal.isActive
 	var delay time.Duration
 	if m.sampleCount > 0 {
 		delay = m.delaySum / time.Duration(m.sampleCount)
@@ -170,13 +172,16 @@ func (m *Monitor) runStep(elapsed time.Duration, peers []model.NodeID) (own repo
 		delay = p.medianDelay
 	}
 	m.delaySum, m.sampleCount = 0, 0
-	p.runStep(delay, elapsed, requestCounts, m.listReports(peers...))
+	p.runStep(delay, elapsed, requestCounts, m.config.IsRefusing(), m.listReports(peers...))
 	delayGauge.Set(p.medianDelay.Seconds())
 	shareGauge.Set(p.own.LeaderShare)
 	if previous.LeaderShare == 1 && p.own.LeaderShare < 1 {
 		slog.Warn("node is slower than its peers, and transfers leaderships", "queue_delay", p.medianDelay, "threshold", p.slowDelay)
 	} else if previous.LeaderShare < 1 && p.own.LeaderShare == 1 {
 		slog.Info("node accepts all its leaderships again")
+	}
+	if !wasWithdrawn && p.withdrawal.isActive {
+		slog.Warn("node is too slow for its clients, and is unready", "duration", time.Duration(p.withdrawal.stepCount)*stepInterval)
 	}
 	return p.own, p.isLoaded
 }
@@ -186,6 +191,13 @@ func (m *Monitor) AcceptsLeadership(node model.NodeID, shard model.ShardID) bool
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.listReports(node)[0].acceptsShard(shard)
+}
+
+// IsWithdrawn reports whether load balancers should send this node's clients to its peers.
+func (m *Monitor) IsWithdrawn() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.policy.withdrawal.isActive
 }
 
 // SelectSuccessor returns the one of replicas that should lead shard instead of this node, or 0.

@@ -36,6 +36,7 @@ func TestMonitor_releasesLeadershipsWhileRoundTripsAreLong(t *testing.T) {
 		Network:           cluster.StartNetwork(t, self),
 		ListPeers:         func() []model.NodeID { return []model.NodeID{peer} },
 		TakeRequestCounts: func() map[model.ShardID]int { return map[model.ShardID]int{shard: 10_000} },
+		IsRefusing:        func() bool { return true },
 		ReleaseLeaderships: func(context.Context) {
 			successor.Store(uint64(monitor.SelectSuccessor(shard, []model.NodeID{self, peer})))
 		},

@@ -62,6 +62,7 @@ type policy struct {
 	shardRates    map[model.ShardID]float64
 
 	step, lastDecreaseStep, holdSteps int
+	withdrawal                        withdrawal
 	hasRisen                          bool
 }
 
@@ -73,7 +74,7 @@ func newPolicy(self model.NodeID) *policy {
 }
 
 // runStep takes the mean delay and the requests of the last elapsed time, and a report for each peer.
-func (p *policy) runStep(delay, elapsed time.Duration, requestCounts map[model.ShardID]int, peers []report) {
+func (p *policy) runStep(delay, elapsed time.Duration, requestCounts map[model.ShardID]int, isRefusing bool, peers []report) {
 	p.step++
 	p.delays[p.step%delayWindowSteps] = delay
 	// Reports are up to three steps old. When all nodes become slow together, each must have heard that
@@ -87,9 +88,11 @@ func (p *policy) runStep(delay, elapsed time.Duration, requestCounts map[model.S
 	for _, peer := range peers {
 		peerDelays, peerRates = append(peerDelays, peer.Delay), append(peerRates, peer.RequestRate)
 	}
-	peerRate := findMedian(peerRates)
-	p.slowDelay, p.hotRate, p.isLoaded = baseSlowDelay+peerDelayFactor*findMedian(peerDelays), hotShardFraction*peerRate, peerRate >= minRequestRate
-	switch lasting := min(delay, p.medianDelay, previousMedian); {
+	peerDelay, peerRate := findMedian(peerDelays), findMedian(peerRates)
+	p.slowDelay, p.hotRate, p.isLoaded = baseSlowDelay+peerDelayFactor*peerDelay, hotShardFraction*peerRate, peerRate >= minRequestRate
+	lasting := min(delay, p.medianDelay, previousMedian)
+	p.updateWithdrawal(isRefusing && lasting > p.slowDelay, peerDelay, peers)
+	switch {
 	case !p.isLoaded:
 		p.own.LeaderShare = min(p.own.LeaderShare+idleIncrease, 1)
 	case lasting > p.slowDelay:

@@ -6,6 +6,7 @@ import (
 
 	"gitfleet/internal/cluster/capacity"
 	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 )
 
@@ -14,6 +15,7 @@ import (
 
 type capacityMonitor interface {
 	Run(ctx context.Context)
+	IsWithdrawn() bool
 	AcceptsLeadership(node model.NodeID, shard model.ShardID) bool
 	SelectSuccessor(shard model.ShardID, replicas []model.NodeID) model.NodeID
 }
@@ -21,6 +23,7 @@ type capacityMonitor interface {
 func (s *Service) newCapacityMonitor() *capacity.Monitor {
 	return capacity.NewMonitor(capacity.Config{
 		Network: s.Network, TakeRequestCounts: s.Host.TakeRequestCounts, ReleaseLeaderships: s.releaseLeaderships,
+		IsRefusing: func() bool { return limiter.Get().IsOverloaded() },
 		ListPeers: func() []model.NodeID {
 			if s.Directory.GetClusterVersion() < model.ClusterVersion5 {
 				return nil // An older leader would return each shard at once.
@@ -29,6 +32,9 @@ func (s *Service) newCapacityMonitor() *capacity.Monitor {
 		},
 	})
 }
+
+// IsWithdrawn reports whether this node is too slow for its clients, and its peers can serve them.
+func (s *Service) IsWithdrawn() bool { return s.capacity.IsWithdrawn() }
 
 // releaseLeaderships starts to transfer the data shards for which this node is too slow.
 func (s *Service) releaseLeaderships(ctx context.Context) {

@@ -17,6 +17,8 @@ type fixedCapacity struct{ slowNode atomic.Uint64 }
 
 func (*fixedCapacity) Run(context.Context) {}
 
+func (*fixedCapacity) IsWithdrawn() bool { return false }
+
 func (c *fixedCapacity) AcceptsLeadership(node model.NodeID, _ model.ShardID) bool {
 	return uint64(node) != c.slowNode.Load()
 }
