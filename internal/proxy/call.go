@@ -87,6 +87,7 @@ func isEndToEndField(name string) bool {
 }
 
 func (c *call) release() {
+	c.releaseTransferSlot()
 	c.body.reset()
 	c.relay.release()
 }
@@ -121,7 +122,8 @@ func (b *clientBody) Read(buffer []byte) (int, error) {
 
 // waitToRetry reports whether another transmission may follow one that ended with failure.
 func (c *call) waitToRetry(failure outcome) bool {
-	if c.retryDeadline.IsZero() {
+	// A large transfer can outlast RetryTimeout, so each of its interruptions restarts that.
+	if c.retryDeadline.IsZero() || failure == interrupted && (c.hasTransferSlot || c.body.getSize() > tunnel.MaxDataBytes) {
 		c.retryDeadline, c.backoff = time.Now().Add(c.config.RetryTimeout), wait.Backoff{Initial: initialRetryDelay, Max: maxRetryDelay}
 	}
 	if failure == overloaded {

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,11 @@ const abort = 0
 
 // startProxy returns the URL of a proxy for node.
 func startProxy(t *testing.T, node tunneltest.Node) string {
+	_, url := startInspectableProxy(t, node)
+	return url
+}
+
+func startInspectableProxy(t *testing.T, node tunneltest.Node) (_ *proxy, url string) {
 	p, err := newProxy(t.Context(), Config{URLs: []string{node.Start(t).String()}, StateDirectory: t.TempDir(), MaxSpoolBytes: 1 << 30, RetryTimeout: time.Minute})
 	require.NoError(t, err)
 	t.Cleanup(p.pool.stop)
@@ -34,7 +40,7 @@ func startProxy(t *testing.T, node tunneltest.Node) string {
 	served := make(chan struct{})
 	t.Cleanup(func() { <-served })
 	go func() { p.serveClients(listener); close(served) }()
-	return "http://" + listener.Addr().String()
+	return p, "http://" + listener.Addr().String()
 }
 
 func sendPost(t *testing.T, url, body string) (statusCode int, responseBody string) {
@@ -150,5 +156,42 @@ func TestProxy_servesMoreLargeTransfersThanItHasSlots(t *testing.T) {
 			_, response := sendPost(t, url+"/a/b.git/git-upload-pack", body)
 			assert.True(t, response == body)
 		})
+	}
+}
+
+func TestProxy_sendsALargeRequestWhileClonesHoldEverySlot(t *testing.T) {
+	p, url := startInspectableProxy(t, func(_ *tunnel.Exchange, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body) // Only the completion matters.
+	})
+	require.True(t, p.transferSlots.TryAcquire(maxTransferCount))
+	statusCode, _ := sendPost(t, url+"/a/b.git/git-receive-pack", strings.Repeat("x", 2*tunnel.MaxDataBytes))
+	require.Equal(t, http.StatusOK, statusCode)
+}
+
+func TestProxy_keepsTheSlotOfAnInterruptedResponse(t *testing.T) {
+	var started atomic.Pointer[proxy]
+	var transmissionCount atomic.Int32
+	body := strings.Repeat("x", 2*tunnel.MaxDataBytes)
+	p, url := startInspectableProxy(t, func(exchange *tunnel.Exchange, _ *http.Request) {
+		if transmissionCount.Add(1) == 2 {
+			assert.False(t, started.Load().transferSlots.TryAcquire(maxTransferCount), "the repetition has lost its slot")
+		}
+		if _, _ = io.WriteString(exchange, body); transmissionCount.Load() == 1 { // The client compares the result.
+			panic(http.ErrAbortHandler)
+		}
+	})
+	started.Store(p)
+	_, response := sendPost(t, url+"/a/b.git/git-upload-pack", "request")
+	require.True(t, response == body)
+	require.True(t, p.transferSlots.TryAcquire(maxTransferCount))
+}
+
+func TestCall_waitToRetry_restartsTheTimeoutOfALargeTransfer(t *testing.T) {
+	p, _ := startInspectableProxy(t, nil)
+	for _, hasSlot := range []bool{false, true} {
+		c := &call{proxy: p, ctx: t.Context(), hasTransferSlot: hasSlot}
+		require.True(t, c.waitToRetry(overloaded))
+		c.retryDeadline = time.Now().Add(-time.Second)
+		require.Equal(t, hasSlot, c.waitToRetry(interrupted))
 	}
 }

@@ -151,6 +151,8 @@ func (c *call) answerOffer(stream *tunnel.Stream, frame *tunnel.Frame) (outcome,
 	pack, isWriter := c.packs.acquirePack(*frame.Offer)
 	if pack == nil || isWriter {
 		_ = c.acquireTransferSlot() // If the request has ended, the stream fails too.
+	} else {
+		c.releaseTransferSlot() // The writer may need it.
 	}
 	*frame = tunnel.Frame{SkipsOffer: pack != nil && !isWriter}
 	_ = stream.Send(frame) // Receive fails too if this does.
@@ -163,6 +165,7 @@ func (c *call) answerOffer(stream *tunnel.Stream, frame *tunnel.Frame) (outcome,
 		if err := c.receivePack(stream, pack, frame); err != nil {
 			return interrupted, err
 		}
+		c.releaseTransferSlot()
 	}
 	select {
 	case <-pack.ended:
@@ -191,7 +194,6 @@ func (c *call) answerOffer(stream *tunnel.Stream, frame *tunnel.Frame) (outcome,
 // receivePack fills pack at the pace of the node, because other clients wait for it.
 func (c *call) receivePack(stream *tunnel.Stream, pack *cachedPack, frame *tunnel.Frame) error {
 	defer close(pack.ended)
-	defer c.releaseTransferSlot()
 	for missingBytes := pack.offer.Size; ; {
 		if err := stream.Receive(frame); err != nil {
 			return c.describeFailure(err)

@@ -55,7 +55,7 @@ type Config struct {
 	// CacheDirectory, unless it is empty, holds up to CacheBytes of the packs that clones share.
 	CacheDirectory string
 	CacheBytes     int64
-	// RetryTimeout is for how long a request is repeated after its first failure.
+	// RetryTimeout is for how long a request is repeated after its first failure, or the last interruption of a large transfer.
 	RetryTimeout time.Duration
 }
 
@@ -68,10 +68,11 @@ type proxy struct {
 	packs   *packCache
 	pushLog *pushLog
 	retries *rate.Limiter
-	// transferSlots limits the large bodies in transit, each of which can fill the window of its stream.
+	// transferSlots limits the large responses in transit, each of which can fill the window of its stream.
 	// streamingSlots limits those of them that advance at the pace of their clients. The others are spooled to their end.
-	transferSlots, streamingSlots *semaphore.Weighted
-	metrics                       *metrics
+	// uploadSlots limits the large requests, which must not wait for clones.
+	transferSlots, streamingSlots, uploadSlots *semaphore.Weighted
+	metrics                                    *metrics
 	// stopping ends the feeds, which would delay a shutdown.
 	stopping context.Context
 }
@@ -110,6 +111,7 @@ func newProxy(stopping context.Context, config Config) (*proxy, error) {
 		config: config, pool: startPool(seeds, roots, config.IsDirect, pinned), spools: newSpoolBudget(config.StateDirectory, config.MaxSpoolBytes),
 		capabilities: newCapabilityCache(), packs: packs, pushLog: newPushLog(), retries: rate.NewLimiter(retryRate, 2*retryRate), stopping: stopping,
 		transferSlots: semaphore.NewWeighted(maxTransferCount), streamingSlots: semaphore.NewWeighted(maxTransferCount / 2),
+		uploadSlots: semaphore.NewWeighted(maxTransferCount),
 	}
 	p.metrics = newMetrics(p)
 	return p, nil

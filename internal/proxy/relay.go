@@ -40,7 +40,7 @@ type relay struct {
 	// isPush allows an error as a side-band message, and closesConnection ends the client's connection.
 	isPush, closesConnection bool
 	slots                    *semaphore.Weighted
-	// isUnpaced is set if the node has finished the response, so that a slow client holds nothing.
+	// isUnpaced is set for a feed, and if the node has finished the response. A slow client then holds no slot.
 	isUnpaced bool
 	hasSlot   bool
 

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 
@@ -20,8 +21,12 @@ import (
 //   - JGit resends on any connection, and an HTTP proxy in front hides the close. The cluster's stamps cover both: see package pushdedup.
 //   - An HTTP proxy that adds no header cannot be recognized. Against it, a push needs an advertisement after the last identical push.
 
-// maxPushLogLength is the number of remembered advertisements and pushes.
-const maxPushLogLength = 1 << 15
+const (
+	// maxPushLogLength is the number of remembered pairs of a repository and a token.
+	maxPushLogLength = 1 << 15
+	// maxPushesPerAdvertisement bounds the commands of one pair that can all push after the last of their advertisements.
+	maxPushesPerAdvertisement = 4096
+)
 
 var errResentPush = errors.New("this push may have arrived twice, because no advertisement has preceded it; fetch, and push again if needed")
 
@@ -35,24 +40,22 @@ func isGitClient(request *http.Request) bool {
 	return strings.Contains(request.Header.Get("Accept"), smarthttp.PushResultType)
 }
 
-// pushLog orders the push advertisements and the pushes that this process has served.
+// pushLog has the hashes of the pushes of a clientKey since its last advertisement. Other pushes add
+// no entry, because a pre-push hook can run for many minutes between an advertisement and its push.
 type pushLog struct {
-	mutex sync.Mutex
-	// positions has the last position of the advertisement of a clientKey, and of the hash of a push.
-	positions    *simplelru.LRU[uint64, uint64]
-	lastPosition uint64
+	mutex  sync.Mutex
+	pushes *simplelru.LRU[clientKey, []uint64]
 }
 
 func newPushLog() *pushLog {
-	positions, _ := simplelru.NewLRU[uint64, uint64](maxPushLogLength, nil) // It fails only for a size below 1.
-	return &pushLog{positions: positions}
+	pushes, _ := simplelru.NewLRU[clientKey, []uint64](maxPushLogLength, nil) // It fails only for a size below 1.
+	return &pushLog{pushes: pushes}
 }
 
 func (l *pushLog) addAdvertisement(key clientKey) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.lastPosition++
-	l.positions.Add(uint64(key), l.lastPosition)
+	l.pushes.Add(key, nil)
 }
 
 // addPush reports whether the push in body may be forwarded. Its start and size stand for it.
@@ -62,14 +65,13 @@ func (l *pushLog) addPush(key clientKey, body *spool) bool {
 	}
 	var start [1024]byte
 	_, _ = io.ReadFull(body.newReader(), start[:]) // The rest stays zero.
-	hash := maphash.Comparable(hashSeed, [3]uint64{uint64(key), uint64(body.getSize()), maphash.Bytes(hashSeed, start[:])})
+	hash := maphash.Comparable(hashSeed, [2]uint64{uint64(body.getSize()), maphash.Bytes(hashSeed, start[:])})
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	advertised, _ := l.positions.Peek(uint64(key))
-	if pushed, _ := l.positions.Peek(hash); advertised <= pushed {
+	hashes, isAdvertised := l.pushes.Peek(key)
+	if !isAdvertised || slices.Contains(hashes, hash) || len(hashes) == maxPushesPerAdvertisement {
 		return false
 	}
-	l.lastPosition++
-	l.positions.Add(hash, l.lastPosition)
+	l.pushes.Add(key, append(hashes, hash))
 	return true
 }

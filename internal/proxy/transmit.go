@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/proxy/tunnel"
@@ -35,12 +36,22 @@ func (c *call) selectLink() (err error) {
 }
 
 // transmit sends head and body on c.link, and passes the response to output. The error describes any outcome but answered.
-func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (outcome, error) {
+func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (result outcome, _ error) {
 	output.discardResponse()
-	if body.getSize() > tunnel.MaxDataBytes && c.acquireTransferSlot() != nil {
-		return unavailable, c.ctx.Err()
+	defer func() {
+		// The node ends a response that waits too long for a slot. Its repetition must not wait again.
+		if result != interrupted {
+			c.releaseTransferSlot()
+		}
+	}()
+	releaseUploadSlot := func() {}
+	if body.getSize() > tunnel.MaxDataBytes {
+		if err := c.uploadSlots.Acquire(c.ctx, 1); err != nil {
+			return unavailable, err
+		}
+		releaseUploadSlot = sync.OnceFunc(func() { c.uploadSlots.Release(1) })
+		defer releaseUploadSlot()
 	}
-	defer c.releaseTransferSlot()
 	stream, err := c.link.OpenStream(c.ctx)
 	if err != nil {
 		return unavailable, c.describeFailure(err)
@@ -51,7 +62,7 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (o
 	if err := sendRequest(stream, head, body); err != nil && !errors.Is(err, io.EOF) {
 		return interrupted, c.describeFailure(err)
 	}
-	c.releaseTransferSlot()
+	releaseUploadSlot()
 	isFeed := false
 	for frame := new(tunnel.Frame); !frame.IsLast; {
 		if err := stream.Receive(frame); err != nil {
@@ -76,7 +87,7 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (o
 		}
 		if frame.IsFlushed && !output.isGit && c.request.Method == http.MethodGet && c.isRepeatable {
 			// A repeated feed would skip or repeat events. Its client continues from a cursor.
-			c.isRepeatable, isFeed = false, true
+			c.isRepeatable, isFeed, output.isUnpaced = false, true, true
 			c.releaseTransferSlot()
 			stream.MarkAsFeed()
 			defer context.AfterFunc(c.stopping, stream.Cancel)()
@@ -111,6 +122,9 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (o
 }
 
 func (c *call) acquireTransferSlot() error {
+	if c.hasTransferSlot {
+		return nil
+	}
 	err := c.transferSlots.Acquire(c.ctx, 1)
 	c.hasTransferSlot = err == nil
 	return err

@@ -19,6 +19,8 @@ const (
 
 	// MaxDataBytes limits Frame.Data.
 	MaxDataBytes = 32 << 10
+	// feedFrameBytes is smaller, because every client of a proxy can have a stalled feed.
+	feedFrameBytes = 8 << 10
 	// maxFrameBytes leaves room for the largest head that httpserver accepts.
 	maxFrameBytes = 128 << 10
 	// requestWindowBytes and responseWindowBytes may be in transit or unread on each stream.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -45,8 +46,11 @@ type Exchange struct {
 
 	response                   ResponseHead
 	isHeadComplete, isHeadSent bool
-	hasRoom                    bool
 	output                     []byte
+	// roomBytes may be sent before the next Frame.AwaitsRoom.
+	roomBytes int64
+	// frameBytes is the size of a full frame.
+	frameBytes int
 	// sendMutex is needed because the goroutine of a push may propose an attempt during a keepalive.
 	sendMutex sync.Mutex
 }
@@ -54,7 +58,7 @@ type Exchange struct {
 func newExchange(stream *serverStream, first *Frame) *Exchange {
 	e := exchanges.Get().(*Exchange)
 	e.Head, e.stream, e.input, e.unread, e.receivedBytes = first.Request, stream, *first, first.Data, int64(len(first.Data))
-	if !first.IsLast {
+	if e.roomBytes, e.frameBytes = MaxDataBytes, MaxDataBytes; !first.IsLast {
 		e.received = wait.NewSignal()
 	}
 	return e
@@ -180,20 +184,28 @@ func (e *Exchange) WriteHeader(statusCode int) {
 func (e *Exchange) Write(data []byte) (int, error) {
 	e.WriteHeader(http.StatusOK)
 	for rest := data; len(rest) > 0; {
-		if len(e.output) == MaxDataBytes {
-			if err := e.sendFullFrame(); err != nil {
+		if len(e.output) == e.frameBytes {
+			if err := e.sendOutput(e.frameBytes == feedFrameBytes); err != nil {
 				return 0, err
 			}
 		}
-		count := min(len(rest), MaxDataBytes-len(e.output))
+		count := min(len(rest), e.frameBytes-len(e.output))
 		e.output, rest = append(e.output, rest[:count]...), rest[count:]
 	}
 	return len(data), nil
 }
 
-func (e *Exchange) sendFullFrame() error {
+func (e *Exchange) sendOutput(isFlushed bool) error {
 	frame := e.takeOutput()
-	frame.AwaitsRoom, e.hasRoom = !e.hasRoom && e.input.IsLast, true
+	e.roomBytes -= int64(len(frame.Data))
+	frame.IsFlushed, frame.AwaitsRoom = isFlushed, e.roomBytes <= 0 && e.input.IsLast
+	if e.roomBytes <= 0 {
+		e.roomBytes = math.MaxInt64
+	}
+	// A feed advances at the pace of its client without a transfer slot, so it must never fill the window.
+	if isFlushed && e.Head.Method == http.MethodGet {
+		e.roomBytes, e.frameBytes = min(e.roomBytes, feedFrameBytes), feedFrameBytes
+	}
 	if err := e.sendFrame(frame); err != nil || !frame.AwaitsRoom {
 		return err
 	}
@@ -203,7 +215,7 @@ func (e *Exchange) sendFullFrame() error {
 // OfferPack implements packstream.Offerer, given Head.HasPackCache and a complete request.
 func (e *Exchange) OfferPack(name [32]byte, size int64) (isCached bool, err error) {
 	frame := e.takeOutput()
-	frame.Offer, e.hasRoom = &PackOffer{name, size}, true
+	frame.Offer, e.roomBytes = &PackOffer{name, size}, math.MaxInt64
 	var answer Frame
 	if err = e.sendFrame(frame); err == nil {
 		err = e.stream.waitForProxy(e.stream.RecvMsg, &answer)
@@ -212,11 +224,7 @@ func (e *Exchange) OfferPack(name [32]byte, size int64) (isCached bool, err erro
 }
 
 // FlushError implements http.ResponseController.Flush.
-func (e *Exchange) FlushError() error {
-	frame := e.takeOutput()
-	frame.IsFlushed = true
-	return e.sendFrame(frame)
-}
+func (e *Exchange) FlushError() error { return e.sendOutput(true) }
 
 // GetStreamSlot implements limiter.Writer.
 func (e *Exchange) GetStreamSlot() *limiter.Slot { return &e.slot }

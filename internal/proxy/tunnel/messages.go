@@ -23,8 +23,8 @@ type Frame struct {
 	IsLast bool `msg:"l,omitempty"`
 	// IsFlushed is set if the client waits for Data.
 	IsFlushed bool `msg:"f,omitempty"`
-	// AwaitsRoom is set in the first full frame of a response. The node continues after the proxy has sent an empty
-	// frame, so the proxy can limit the responses that may each fill a window.
+	// AwaitsRoom is set after the first MaxDataBytes of a response, and after every feedFrameBytes of a feed. The node continues
+	// after the proxy has sent an empty frame, so the proxy can limit the responses that may each fill a window.
 	AwaitsRoom bool `msg:"w,omitempty"`
 	// Offer names the bytes that follow Data. The proxy answers with a frame that may have SkipsOffer. This replaces AwaitsRoom.
 	Offer      *PackOffer `msg:"o,omitempty"`

@@ -108,3 +108,28 @@ func TestFrame_UnmarshalMsg_boundsTheMemoryOfADamagedFrame(t *testing.T) {
 		require.True(t, frame.Request == nil || cap(frame.Request.Fields) <= tunnel.MaxDataBytes)
 	})
 }
+
+func TestExchange_sendsAFeedAtThePaceOfItsClient(t *testing.T) {
+	for _, pageBytes := range []int{100, 3 * tunnel.MaxDataBytes} {
+		pageCount := 10 * tunnel.MaxDataBytes / pageBytes
+		conn := dialNode(t, func(exchange *tunnel.Exchange, _ *http.Request) {
+			for range pageCount {
+				_ = exchange.FlushError() // The test counts the bytes.
+				_, _ = exchange.Write(make([]byte, pageBytes))
+			}
+		})
+		stream := sendFrames(t, conn, &tunnel.Frame{Request: &tunnel.RequestHead{Method: http.MethodGet, Target: "/"}, IsLast: true})
+		totalBytes, unconfirmedBytes := 0, 0
+		for frame := new(tunnel.Frame); !frame.IsLast; {
+			frame = receiveFrame(t, stream)
+			totalBytes, unconfirmedBytes = totalBytes+len(frame.Data), unconfirmedBytes+len(frame.Data)
+			require.LessOrEqual(t, unconfirmedBytes, tunnel.MaxDataBytes/2)
+			if frame.AwaitsRoom {
+				unconfirmedBytes = 0
+				require.NoError(t, stream.Send(new(tunnel.Frame)))
+			}
+		}
+		require.Equal(t, pageCount*pageBytes, totalBytes)
+		stream.Release()
+	}
+}
