@@ -334,6 +334,9 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A refused ref left a partial import](bugs/partial-first-import.md)
 - [A paused placement leader accepted a retired admin token](bugs/paused-leader-accepts-retired-token.md)
 - [A returning node's placement update crashed the survivor at every start](bugs/placement-update-of-dropped-history.md)
+- [A push after a long pre-push hook got 504 from the proxy](bugs/proxy-long-pre-push-hook.md)
+- [Clones that waited for the proxy's transfer slots failed, and delayed pushes](bugs/proxy-queued-clones.md)
+- [Stalled feeds took the proxy beyond 128 MB](bugs/proxy-stalled-feeds.md)
 - [A prune across a failover reported no removed objects](bugs/prune-count-after-failover.md)
 - [A prune between two rounds of a protocol v0 fetch failed it](bugs/prune-during-negotiation.md)
 - [`repo import --prune` ignored a source without refs](bugs/prune-from-empty-source.md)
