@@ -15,7 +15,7 @@ import (
 var unlimitedRate = math.Inf(1)
 
 // bucket is a token bucket whose waiters are served by self-clocked fair queueing. Each namespace gets an
-// equal part of the rate, and each family an equal part of that, so small work passes large work.
+// equal part of the rate, each family an equal part of that, and each repository of its family's, so small work passes large work.
 // Limiter.mutex guards it.
 type bucket struct {
 	limiter *Limiter
@@ -25,9 +25,10 @@ type bucket struct {
 	tokens, used, tokensAddedAt time.Duration
 
 	waiters waiterHeap
-	// flows holds the families that have a waiter, and flowCounts their number in each namespace.
-	flows      map[uint64]*flow
-	flowCounts keyCounts
+	// flows holds the repositories that have a waiter. repositoryCounts counts them by getShareID, and
+	// familyCounts counts their families by namespace.
+	flows                          map[scheduler.Key]*flow
+	repositoryCounts, familyCounts keyCounts
 	// virtualTime is the finishTag of the last waiter that was served.
 	virtualTime  time.Duration
 	lastSequence uint64
@@ -50,7 +51,10 @@ type waiter struct {
 }
 
 func newBucket(l *Limiter, resource string) bucket {
-	return bucket{limiter: l, metrics: newBucketMetrics(resource), rate: unlimitedRate, flows: map[uint64]*flow{}, flowCounts: keyCounts{}}
+	return bucket{
+		limiter: l, metrics: newBucketMetrics(resource), rate: unlimitedRate,
+		flows: map[scheduler.Key]*flow{}, repositoryCounts: keyCounts{}, familyCounts: keyCounts{},
+	}
 }
 
 func (b *bucket) addElapsedTokens(now time.Duration) {
@@ -115,7 +119,7 @@ func (b *bucket) waitInGroup(ctx context.Context, key scheduler.Key, group *wait
 	if cost == 0 && len(b.waiters) == 0 {
 		return nil
 	}
-	if own := b.flows[getFlowID(key)]; own != nil && own.cost.Seconds()*float64(b.flowCounts[key.Namespace]) > b.rate*maxWait.Seconds() {
+	if b.estimatePrecedingCost(key, cost).Seconds() > b.rate*maxWait.Seconds() {
 		b.metrics.refusals.Inc()
 		return ErrOverloaded
 	}
@@ -139,7 +143,18 @@ func (b *bucket) waitInGroup(ctx context.Context, key scheduler.Key, group *wait
 	return ErrOverloaded
 }
 
-func getFlowID(key scheduler.Key) uint64 { return key.Namespace + getFamilyID(key) }
+// estimatePrecedingCost returns the cost that the namespace of key receives before a new waiter, if all its flows stay busy.
+func (b *bucket) estimatePrecedingCost(key scheduler.Key, cost time.Duration) time.Duration {
+	repositoryCount := time.Duration(b.repositoryCounts[getShareID(key)])
+	familyCost := cost * repositoryCount
+	if own := b.flows[key]; own != nil {
+		familyCost += own.cost*repositoryCount - cost
+	}
+	return familyCost * time.Duration(b.familyCounts[key.Namespace])
+}
+
+// getShareID identifies the family of key within its namespace.
+func getShareID(key scheduler.Key) uint64 { return key.Namespace + getFamilyID(key) }
 
 // getExcessFlowKey returns the flow of the cheap requests that exceed maxRepositoryShare. It has a low
 // weight, because its repository has already had that share.
@@ -150,15 +165,17 @@ func getExcessFlowKey(key scheduler.Key) scheduler.Key {
 func isExcessFlowKey(key scheduler.Key) bool { return key.Family != 0 && key.Repository == 0 }
 
 func (b *bucket) addWaiter(key scheduler.Key, cost time.Duration) *waiter {
-	own := b.flows[getFlowID(key)]
+	own := b.flows[key]
 	if own == nil {
 		own = new(flow)
-		b.flows[getFlowID(key)] = own
-		b.flowCounts.addCount(key.Namespace, 1)
+		b.flows[key] = own
+		if b.repositoryCounts.addCount(getShareID(key), 1) == 1 {
+			b.familyCounts.addCount(key.Namespace, 1)
+		}
 	}
 	own.waiterCount++
 	own.cost += cost
-	weightedCost := cost * time.Duration(b.flowCounts[key.Namespace])
+	weightedCost := cost * time.Duration(b.familyCounts[key.Namespace]*b.repositoryCounts[getShareID(key)])
 	if isExcessFlowKey(key) {
 		weightedCost = scaleDuration(weightedCost, 1/gain)
 	}
@@ -173,12 +190,14 @@ func (b *bucket) addWaiter(key scheduler.Key, cost time.Duration) *waiter {
 func (b *bucket) removeWaiter(removed *waiter) {
 	heap.Remove(&b.waiters, removed.heapIndex)
 	b.metrics.waiting.Dec()
-	own := b.flows[getFlowID(removed.key)]
+	own := b.flows[removed.key]
 	own.waiterCount--
 	own.cost -= removed.cost
 	if own.waiterCount == 0 {
-		delete(b.flows, getFlowID(removed.key))
-		b.flowCounts.addCount(removed.key.Namespace, -1)
+		delete(b.flows, removed.key)
+		if b.repositoryCounts.addCount(getShareID(removed.key), -1) == 0 {
+			b.familyCounts.addCount(removed.key.Namespace, -1)
+		}
 	}
 }
 
@@ -251,9 +270,11 @@ func (h *waiterHeap) Pop() any {
 // keyCounts holds positive counts.
 type keyCounts map[uint64]int
 
-func (k keyCounts) addCount(key uint64, delta int) {
+// addCount returns the new count.
+func (k keyCounts) addCount(key uint64, delta int) int {
 	k[key] += delta
 	if k[key] == 0 {
 		delete(k, key)
 	}
+	return k[key]
 }

@@ -13,6 +13,9 @@ import (
 // commandCost is that of the requests of one Git command, between which a client does not pause.
 const commandCost = 4 * RequestCost
 
+// loopingFamily gives all repositories of a namespace whose clients do not pause the share of one family.
+const loopingFamily = ^uint64(0)
+
 // clientAccount is what a gateway knows about the clients of one repository.
 //
 // Hundreds of repositories whose clients repeat a cheap request in a loop saturate a node, although
@@ -115,8 +118,8 @@ func (l *Limiter) BeginClientRequest(ctx context.Context, key scheduler.Key, cal
 	if !l.controller.reads.isFrequent {
 		return request, nil
 	}
-	// All such repositories of a namespace have one share.
-	return request, l.cpu.waitForTokens(ctx, scheduler.Key{Namespace: key.Namespace}, cost, now)
+	key.Family = loopingFamily
+	return request, l.cpu.waitForTokens(ctx, key, cost, now)
 }
 
 // End reports that the cluster has finished its work on the request. It is idempotent.

@@ -23,7 +23,7 @@ func (l *Limiter) detectLoadSpike(key scheduler.Key, family *account, now time.D
 	l.requests.recordEvent(now)
 	family.requests.recordEvent(now)
 	if now-family.loadSpikeAt < sustainedLoadWindow {
-		if l.cpu.flows[getFlowID(key)] != nil {
+		if l.cpu.repositoryCounts[getShareID(key)] > 0 {
 			family.loadSpikeAt = now
 		}
 		return true
