@@ -112,7 +112,7 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 		return l.cpu.waitForTokens(ctx, key, 2*quantum, now)
 	case withinShareAt > now+2*window:
 		repository.elasticAt = now
-		return l.cpu.waitForTokens(ctx, getExcessFlowKey(key), cost, now)
+		return l.cpu.waitWithTimeout(ctx, getExcessFlowKey(key), cost, now, maxExcessWait)
 	}
 	repository.withinShareAt = withinShareAt
 	repository.addBalance(quantum)

@@ -39,12 +39,16 @@ type flow struct {
 	waiterCount int
 	// cost is the sum of that of its waiters.
 	finishTag, cost time.Duration
+	// lastWait and lastBacklog are those of the waiter that has left last.
+	lastWait, lastBacklog time.Duration
 }
 
 type waiter struct {
 	key                        scheduler.Key
 	cost, remaining, finishTag time.Duration
 	sequence                   uint64
+	// backlog is the cost of its flow at addedAt.
+	backlog, addedAt time.Duration
 	// heapIndex is -1 once the waiter has been served.
 	heapIndex int
 	served    chan struct{}
@@ -85,6 +89,20 @@ func (b *bucket) takeSpareTokens(cost, now time.Duration) time.Duration {
 // more than maxWait. Otherwise it fails only when ctx ends.
 func (b *bucket) waitForTokens(ctx context.Context, key scheduler.Key, cost, now time.Duration) error {
 	return b.waitInGroup(ctx, key, nil, cost, now)
+}
+
+// waitWithTimeout is waitForTokens for a small request, whose client may give up after 30 s. It refuses at once
+// if the backlog of key needs half of timeout at the rate at which it has been served. That must have taken
+// more than sustainedLoadWindow, because a low rate that was set for earlier load lasts for as long.
+func (b *bucket) waitWithTimeout(ctx context.Context, key scheduler.Key, cost, now, timeout time.Duration) error {
+	if own := b.flows[key]; own != nil && own.lastWait > 3*sustainedLoadWindow/2 &&
+		scaleDuration(own.lastWait, own.cost.Seconds()/own.lastBacklog.Seconds()) > timeout/2 {
+		b.metrics.refusals.Inc()
+		return ErrOverloaded
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return b.waitForTokens(ctx, key, cost, now)
 }
 
 // waiterGroup lists, oldest first, waiters that have a second source of tokens. It may include some that have left.
@@ -140,6 +158,7 @@ func (b *bucket) waitInGroup(ctx context.Context, key scheduler.Key, group *wait
 		return nil
 	}
 	b.removeWaiter(added)
+	b.metrics.refusals.Inc()
 	return ErrOverloaded
 }
 
@@ -181,7 +200,10 @@ func (b *bucket) addWaiter(key scheduler.Key, cost time.Duration) *waiter {
 	}
 	own.finishTag = max(own.finishTag, b.virtualTime) + weightedCost
 	b.lastSequence++
-	added := &waiter{key: key, cost: cost, remaining: cost, finishTag: own.finishTag, sequence: b.lastSequence, served: make(chan struct{})}
+	added := &waiter{
+		key: key, cost: cost, remaining: cost, finishTag: own.finishTag, sequence: b.lastSequence,
+		backlog: own.cost, addedAt: b.tokensAddedAt, served: make(chan struct{}),
+	}
 	heap.Push(&b.waiters, added)
 	b.metrics.waiting.Inc()
 	return added
@@ -193,6 +215,7 @@ func (b *bucket) removeWaiter(removed *waiter) {
 	own := b.flows[removed.key]
 	own.waiterCount--
 	own.cost -= removed.cost
+	own.lastWait, own.lastBacklog = b.tokensAddedAt-removed.addedAt, removed.backlog
 	if own.waiterCount == 0 {
 		delete(b.flows, removed.key)
 		if b.repositoryCounts.addCount(getShareID(removed.key), -1) == 0 {

@@ -119,7 +119,7 @@ func (l *Limiter) BeginClientRequest(ctx context.Context, key scheduler.Key, cal
 		return request, nil
 	}
 	key.Family = loopingFamily
-	return request, l.cpu.waitForTokens(ctx, key, cost, now)
+	return request, l.cpu.waitWithTimeout(ctx, key, cost, now, MaxGatewayWait)
 }
 
 // End reports that the cluster has finished its work on the request. It is idempotent.

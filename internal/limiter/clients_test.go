@@ -1,10 +1,12 @@
 package limiter
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/support/scheduler"
@@ -55,5 +57,58 @@ func TestLimiter_BeginClientRequest_givesLoopingRepositoriesOneShare(t *testing.
 		s.startCongestion()
 		rates := measureRates(s.startLoopingClients(listKeys("a", 0, 100)...), s.startClients(maxAddedDelay, listKeys("a", 1, 1)...))
 		require.InEpsilon(t, rates[0], rates[1], 0.25)
+	})
+}
+
+func TestLimiter_refusesBacklogOfOneRepositoryOnArrival(t *testing.T) {
+	hot := scheduler.NewKey("a/hot")
+	for timeout, send := range map[time.Duration]func(*simulation) error{
+		MaxGatewayWait: func(s *simulation) error {
+			request, err := s.BeginClientRequest(s.ctx, hot, 1)
+			defer request.End()
+			time.Sleep(quantum)
+			return err
+		},
+		maxExcessWait: func(s *simulation) error { return s.AdmitRequest(s.ctx, hot, RequestCost) },
+	} {
+		runSimulation(t, func(t *testing.T, s *simulation) {
+			s.startCongestion()
+			var requests sync.WaitGroup
+			var refusedCount atomic.Int32
+			for index := range 10_000 {
+				time.Sleep(2 * quantum)
+				requests.Go(func() {
+					start, maxLatency := time.Now(), timeout+quantum
+					if err := send(s); err != nil {
+						assert.Equal(t, ErrOverloaded, err)
+						refusedCount.Add(1)
+						if index > 2500 { // The backlog has lasted for 5 s.
+							maxLatency = quantum
+						}
+					}
+					assert.LessOrEqual(t, time.Since(start), maxLatency)
+				})
+			}
+			for range 20 {
+				_, err := s.sendRequest(scheduler.NewKey("a/agent"), 1)
+				require.NoError(t, err)
+			}
+			requests.Wait()
+			require.Positive(t, refusedCount.Load())
+		})
+	}
+}
+
+func TestLimiter_servesBurstOfOneRepositoryThatFollowsCongestion(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		for range 100 {
+			s.RecordAdvertisement("main/session", time.Second, 0, false)
+			time.Sleep(quantum)
+		}
+		var requests sync.WaitGroup
+		for range 5000 {
+			requests.Go(func() { assert.NoError(t, s.AdmitRequest(s.ctx, scheduler.NewKey("a/hot"), RequestCost)) })
+		}
+		requests.Wait()
 	})
 }

@@ -10,6 +10,10 @@ const (
 	sustainedLoadWindow = 2 * time.Second
 	// maxWait is the longest expected wait for a bucket. Accounts and baselines are remembered for as long.
 	maxWait = 2 * time.Minute
+	// MaxGatewayWait bounds the sum of a small request's waits for the bucket and for slots of its gateway, and
+	// maxExcessWait its wait at an owner whose repository exceeds its share. Together they are below a client's timeout of 30 s.
+	MaxGatewayWait = 20 * time.Second
+	maxExcessWait  = 8 * time.Second
 	// gain is the fraction by which a limit or an average moves in one step.
 	gain = 1.0 / 8
 

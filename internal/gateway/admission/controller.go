@@ -66,8 +66,8 @@ func NewControllerWithLimiter(directory string, load *limiter.Limiter) *Controll
 	bodyBytes := budget.RequestBodies.GetBytes()
 	return &Controller{
 		Initial:      load.Slots,
-		Continuation: limiter.NewSlotQueue(scheduler.Config{Name: "continuation", Capacity: load.GetMaxSlots(), Share: load.GetMaxSlots() / 2, MaxWaiting: 1024, Timeout: 30 * time.Second}),
-		Content:      limiter.NewSlotQueue(scheduler.Config{Name: "content", Capacity: maxContentSlots, Share: 32, MaxWaiting: 1024, Timeout: 30 * time.Second}),
+		Continuation: limiter.NewSlotQueue(scheduler.Config{Name: "continuation", Capacity: load.GetMaxSlots(), Share: load.GetMaxSlots() / 2, MaxWaiting: 1024, Timeout: limiter.MaxGatewayWait}),
+		Content:      limiter.NewSlotQueue(scheduler.Config{Name: "content", Capacity: maxContentSlots, Share: 32, MaxWaiting: 1024, Timeout: limiter.MaxGatewayWait}),
 		uploads:      scheduler.NewQueue(scheduler.Config{Name: "upload", Capacity: 64, Share: 32, MaxWaiting: 1024, Timeout: time.Minute}),
 		loggedBytes:  scheduler.NewQueue(scheduler.Config{Name: "logged-upload", Capacity: maxLoggedBytes, Share: maxLoggedBytes / 2, MaxWaiting: 1024, Timeout: time.Minute}),
 		limiter:      load,

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/prerequisite"
+	"gitfleet/internal/support/scheduler"
 )
 
 // simulatedNode runs operations through a Controller in virtual time. It has one processor, which
@@ -220,5 +221,23 @@ func TestController_PaceRejection_endsAtEviction(t *testing.T) {
 			controller.PaceRejection(ctx)
 		}
 		require.Zero(t, time.Since(start))
+	})
+}
+
+func TestReservation_Enter_sharesItsTimeoutWithTheLimiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, start := newIdleController(""), time.Now()
+		for {
+			permit := controller.Content.TryAcquire(scheduler.Request{Key: scheduler.NewKey("a/hot")})
+			if !permit.IsHeld() {
+				break
+			}
+			defer permit.Release()
+		}
+		reservation := controller.NewReservation(t.Context(), "a/hot")
+		defer reservation.Release()
+		reservation.limiterWait = limiter.MaxGatewayWait - time.Second
+		require.Error(t, reservation.Enter(t.Context(), controller.Content))
+		require.Equal(t, time.Second, time.Since(start))
 	})
 }

@@ -26,6 +26,8 @@ type Reservation struct {
 	conn       *connlimit.Entry
 	// request lasts from ChargeRepository until the request ends or becomes a transfer.
 	request limiter.ClientRequest
+	// limiterWait is the duration of ChargeRepository, which counts against the timeout of the next Enter.
+	limiterWait time.Duration
 
 	// class is the queue of slot, or nil. initialSlot accompanies a slot of Continuation.
 	class             *scheduler.Queue
@@ -47,7 +49,9 @@ func (c *Controller) NewReservation(ctx context.Context, name string) Reservatio
 // ChargeRepository precedes the first Enter of a request for a repository. It waits if the
 // repository's clients send requests without a pause. callCount is the number of calls that the request makes to owners.
 func (t *Reservation) ChargeRepository(ctx context.Context, callCount int) (err error) {
+	start := time.Now()
 	t.request, err = t.controller.limiter.BeginClientRequest(ctx, t.key, callCount)
+	t.limiterWait = time.Since(start)
 	return err
 }
 
@@ -58,7 +62,9 @@ func (t *Reservation) Enter(ctx context.Context, class *scheduler.Queue) error {
 	if class == t.controller.Initial {
 		t.controller.limiter.RecordArrival(t.key)
 	}
-	if err := t.acquireSlot(ctx, class, false); err != nil {
+	request := scheduler.Request{Timeout: max(limiter.MaxGatewayWait-t.limiterWait, 1)}
+	t.limiterWait = 0
+	if err := t.acquireSlot(ctx, class, request); err != nil {
 		return err
 	}
 	if class == t.controller.Continuation {
@@ -71,11 +77,12 @@ func (t *Reservation) Enter(ctx context.Context, class *scheduler.Queue) error {
 // EnterUpload takes a slot for a large push. isLong is set if its pack is still arriving.
 func (t *Reservation) EnterUpload(ctx context.Context, isLong bool) error {
 	t.releaseSlot()
-	return t.acquireSlot(ctx, t.controller.uploads, isLong)
+	return t.acquireSlot(ctx, t.controller.uploads, scheduler.Request{IsLong: isLong})
 }
 
-func (t *Reservation) acquireSlot(ctx context.Context, queue *scheduler.Queue, isLong bool) (err error) {
-	t.slot, err = queue.Acquire(ctx, scheduler.Request{Key: cmp.Or(t.request.SlotKey, t.key), IsLong: isLong})
+func (t *Reservation) acquireSlot(ctx context.Context, queue *scheduler.Queue, request scheduler.Request) (err error) {
+	request.Key = cmp.Or(t.request.SlotKey, t.key)
+	t.slot, err = queue.Acquire(ctx, request)
 	return err
 }
 

@@ -62,6 +62,8 @@ type Request struct {
 	Size int64
 	// IsLong marks work that is known to hold its units for long, or to need many.
 	IsLong bool
+	// Timeout, unless it is 0, shortens a nonzero Config.Timeout.
+	Timeout time.Duration
 	// Preempt, if set, lets Config.Reclaim ask a short request to release its permit. It is called
 	// at most once, and must not block or use the queue.
 	Preempt func()
@@ -159,7 +161,7 @@ func (q *Queue) Acquire(ctx context.Context, request Request) (Permit, error) {
 		q.mutex.Unlock()
 		return Permit{q, added}, nil
 	}
-	result, timeout := make(chan bool, 1), q.config.Timeout
+	result, timeout := make(chan bool, 1), min(q.config.Timeout, cmp.Or(request.Timeout, q.config.Timeout))
 	added.result = result
 	if q.tree.root.waitingCount > q.config.MaxWaiting {
 		q.refuse(q.tree.findExcess(added))
