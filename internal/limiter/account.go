@@ -121,6 +121,25 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 	return nil
 }
 
+// AdmitSharedRequest is AdmitRequest for a request that no repository pays for. A listing visits every shard, and its
+// token earns no credit. So one at a time starts at once, and the next when the rate would have covered it.
+func (l *Limiter) AdmitSharedRequest(ctx context.Context, key scheduler.Key, cost time.Duration) error {
+	if !IsWithinQuantum(cost) && l.tryAdmitListing(key, cost) {
+		return nil
+	}
+	return l.AdmitRequest(ctx, key, cost)
+}
+
+func (l *Limiter) tryAdmitListing(key scheduler.Key, cost time.Duration) bool {
+	now := l.lockAndAdvance()
+	defer l.mutex.Unlock()
+	if repository, family := l.accounts.getAccounts(key); now < l.listingCoveredAt || !isInteractive(repository, family, now) {
+		return false
+	}
+	l.listingCoveredAt = now + scaleDuration(cost, 1/l.cpu.rate)
+	return true
+}
+
 // admitElasticRequest lets a family spend saved credit only at the rate of the bucket. Otherwise dozens of clones would start at once.
 func (l *Limiter) admitElasticRequest(ctx context.Context, key scheduler.Key, cost, now time.Duration) error {
 	repository, family := l.accounts.getAccounts(key)

@@ -155,3 +155,27 @@ func TestLimiter_BeginClientRequest_delaysOnlySuddenIncreaseOfNewRepositories(t 
 		time.Sleep(maxWait)
 	})
 }
+
+func TestLimiter_AdmitSharedRequest_delaysOnlyFrequentListings(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		const cost = 130 * time.Millisecond
+		s.startCongestion()
+		var floodCount atomic.Int32
+		for range 10 {
+			s.tasks.Go(func() {
+				for s.AdmitSharedRequest(s.ctx, scheduler.NewKey("flood/list"), cost) == nil {
+					floodCount.Add(1)
+					time.Sleep(cost)
+				}
+			})
+		}
+		start := time.Now()
+		for range 10 {
+			time.Sleep(10 * time.Second)
+			listingStart := time.Now()
+			require.NoError(t, s.AdmitSharedRequest(s.ctx, scheduler.NewKey("operator/list"), cost))
+			require.Zero(t, time.Since(listingStart))
+		}
+		require.InEpsilon(t, minElasticShare, float64(floodCount.Load())*cost.Seconds()/time.Since(start).Seconds(), 0.3)
+	})
+}

@@ -48,6 +48,8 @@ type Limiter struct {
 	// uncoveredUntil is when the rate of cpu will have covered the work that was charged without credit
 	// or tokens. That delays only its own family, so it would not limit the first calls of many families.
 	uncoveredUntil time.Duration
+	// listingCoveredAt is the same for the last listing that did not wait.
+	listingCoveredAt time.Duration
 }
 
 // Get returns the limiter of this process. It is first called after the node has set GOMAXPROCS.

@@ -147,7 +147,7 @@ func (c *Call) Admit(ctx context.Context, load Load) (err error) {
 	case class.queue == noQueue:
 		return nil
 	case isShared:
-		err = limiter.Get().AdmitRequest(ctx, scheduler.NewKey(key), load.SharedCost)
+		err = limiter.Get().AdmitSharedRequest(ctx, scheduler.NewKey(key), load.SharedCost)
 	default:
 		err = c.Reservation.ChargeRepository(ctx, class.callCount)
 	}
