@@ -108,10 +108,11 @@ func (c *Catalog) CheckAttempt(attempt model.Attempt) error {
 }
 
 // CheckAttemptStart returns an error if attempt is too old to be started, or if its base is in entries
-// that a forced recovery dropped: findRecord would then miss its record.
+// that a forced recovery dropped: findRecord would then miss its record. Unlike CheckAttempt, it precedes the claim of an upload.
 func (c *Catalog) CheckAttemptStart(attempt model.Attempt) error {
 	records := c.attempts.Records
-	if attempt.BaseIndex > c.applied || len(records) > maxAdmissionAge && attempt.BaseIndex < records[len(records)-maxAdmissionAge].Index {
+	if attempt.BaseIndex < c.attempts.Floor || attempt.BaseIndex > c.applied ||
+		len(records) > maxAdmissionAge && attempt.BaseIndex < records[len(records)-maxAdmissionAge].Index {
 		return c.newAttemptExpiredError()
 	}
 	return nil

@@ -143,6 +143,8 @@ func checkAttemptAging(t *testing.T, version model.ClusterVersion, minCount int)
 
 	recordAttempts(1, 2*retention)
 	require.Len(t, c.attempts.Records, minCount+1)
+	require.Error(t, c.CheckAttemptStart(old), "an attempt that cannot be applied would consume its upload")
+	require.NoError(t, c.CheckAttemptStart(newAttempt(c)))
 	for _, wrongTime := range []int64{100 * retention, 0, 100 * retention} {
 		recordAttempts(1, wrongTime)
 	}
