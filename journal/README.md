@@ -227,6 +227,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [At the connection limit, requests lost their connection instead of getting 429](bugs/evicted-connections.md)
 - [The copy of an applied push got 429 at the connection limit](bugs/evicted-push-copy.md)
 - [Feeds, renames and conflicts merged names that are not UTF-8](bugs/exact-names-in-responses.md)
+- [An expired attempt consumed the upload of a slow push](bugs/expired-attempt-consumes-upload.md)
 - [An expiry during a change of leader had no audit record](bugs/expiry-audit-record.md)
 - [Expiries lost their audit records while the log output was blocked](bugs/expiry-with-blocked-log.md)
 - [An extent repair outlived its file store](bugs/extent-repair-outlives-store.md)
