@@ -24,3 +24,19 @@ branches, because a fetch was taken for the loss of another client whose push wa
 Every writer won 8 or 9 times. A token that both races and pushes to other branches now gets a turn only after a rejection.
 
 `TestTable_rarelyDelaysClientsThatDoNotWriteTheBranch` had 30 to 97% of the fetches delayed before the fix.
+
+## Stalled writers
+
+A writer that runs tests between its pull and its push cannot use a turn, but each of its losses earned another. It now gets none after one that it
+has missed by more than the longest timeout. A rejection still readmits it, because all writers are that slow while they overload their machine without a queue.
+
+These are the wins of the fast writers, which need 0.2 s, in 20 simulated minutes. The limit is about 5,850.
+
+| Fast writers | Slow writers | Before | After |
+|--:|---|--:|--:|
+| 1 | 3 of 3 s | 328 | 5,836 |
+| 4 | 10 of 10 s | 1,069 | 5,662 |
+| 4 | 50 of 60 s | 1,749 | 4,740 |
+| 1 | 50 of 3 s | 59 | 54 |
+
+In the last row the slow writers keep being rejected, and have about 500 wins among them. The fast one then waits up to 20 s like each of them. Without a queue it would have every win.

@@ -21,7 +21,7 @@ If any of its guesses is wrong, a request is late or a push loses, as it could b
 | Readers that share a writer's token? | One attempt is followed by at most one wait | The prototype delayed every listing of such a token, and each then wasted a turn |
 | A winner that pushes again without a fetch? | Within a second of its win, its advertisement waits until the current turn ends, even if it has never lost | It needs no rebase, so it wins every time. While only losers waited, one of 32 real loops of `git push \|\| git pull --rebase` had all 247 wins; without any queue 26 had none. Such a loop makes two attempts for a win |
 | Who waits, owner or gateway? | The owner answers `queued`. The gateway returns its slots, calls `WaitForTurn`, and repeats the read | A wait inside the read holds one of the 128 slots of the repository, and uses a term report from before the wait |
-| A stalled writer? | Its turn ends after four average turns, within 50 ms and 2 s. It gets no further turn before its next attempt | |
+| A stalled writer? | Its turn ends after four average turns, within 50 ms and 2 s. If its next advertisement comes after more than 2 s, it gets no further turn for five minutes, or until it sends a push | While each attempt earned a turn, [stalled writers used most of the time](../bugs/race-without-writers.md#stalled-writers) |
 | All writers stalled? | Four turns without a push release every waiter, and suspend the queue until the next rejection | Agents that run tests between pull and push gain nothing from turns |
 | The longest wait? | 20 s for git, and 3 s for other clients | A listing has no keepalive, and Node.js closes a connection after 5 idle seconds |
 

@@ -58,7 +58,7 @@ func (q *queue) beginTurn(token model.TokenID) {
 		defer q.repository.mutex.Unlock()
 		if q.turnEnd == turnEnd {
 			q.idleTurnCount++
-			q.repository.recordIdleTurn(token)
+			q.repository.recordIdleTurn(token, q.turnStart)
 			q.endTurn()
 		}
 	})

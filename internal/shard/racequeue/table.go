@@ -8,6 +8,7 @@ package racequeue
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ const (
 	raceTimeout = 10 * time.Second
 	// A former loser that has won stays in the race only if it lists the refs again within winnerTimeout.
 	winnerTimeout = time.Second
+	// A writer that was slower than the longest turn gets no other one within stallTimeout, unless it sends a push to the branch.
+	stallTimeout = 5 * time.Minute
 	// maxWriterCount and maxBranchCount bound the memory of one repository. Further writers do not wait.
 	maxWriterCount, maxBranchCount = 8192, 64
 )
@@ -37,6 +40,8 @@ type repository struct {
 	queues  map[string]*queue
 	latest  string
 	writers map[model.TokenID]*writer
+	// idleTurnStarts has the start of the last turn of each token that has not used it. It outlasts the token's writer.
+	idleTurnStarts map[model.TokenID]time.Time
 }
 
 // writer describes the clients of one token.
@@ -76,6 +81,7 @@ func (t *Table) removeExpired(name string, r *repository) {
 	for token := range r.writers {
 		r.findWriter(token)
 	}
+	maps.DeleteFunc(r.idleTurnStarts, func(_ model.TokenID, start time.Time) bool { return time.Since(start) >= stallTimeout })
 	for branch := range r.queues {
 		r.findQueue(branch)
 	}
@@ -126,7 +132,10 @@ func (r *repository) findRace(w *writer) *queue {
 }
 
 // recordIdleTurn follows a turn of token that has ended without a push.
-func (r *repository) recordIdleTurn(token model.TokenID) {
+func (r *repository) recordIdleTurn(token model.TokenID, start time.Time) {
+	if len(r.idleTurnStarts) < maxWriterCount {
+		r.idleTurnStarts[token] = start
+	}
 	if w := r.findWriter(token); w != nil && w.branch == "" {
 		w.isBystander, w.attemptCount = true, 0
 	}
@@ -136,6 +145,10 @@ func (r *repository) recordIdleTurn(token model.TokenID) {
 func (t *Table) RecordAdvertisement(name string, token model.TokenID) {
 	if r := t.lockRepository(name); r != nil {
 		defer r.mutex.Unlock()
+		if start, found := r.idleTurnStarts[token]; found && time.Since(start) > maxTurnTimeout {
+			return
+		}
+		delete(r.idleTurnStarts, token)
 		if w := r.getWriter(token); !w.isBystander {
 			w.attemptCount, w.expiresAt = w.attemptCount+1, time.Now().Add(raceTimeout)
 		}
@@ -165,6 +178,9 @@ func (t *Table) RecordPush(name string, token model.TokenID, isFromGit bool, upd
 			wonBranch = update.Name
 		}
 	}
+	if hasLost || wonBranch != "" {
+		delete(r.idleTurnStarts, token)
+	}
 	switch w := r.findWriter(token); {
 	case hasLost:
 		r.recordLoss(r.getWriter(token), updates[staleIndex].Name)
@@ -179,7 +195,7 @@ func (t *Table) RecordPush(name string, token model.TokenID, isFromGit bool, upd
 }
 
 func (t *Table) addRepository(name string) {
-	r := &repository{queues: map[string]*queue{}, writers: map[model.TokenID]*writer{}}
+	r := &repository{queues: map[string]*queue{}, writers: map[model.TokenID]*writer{}, idleTurnStarts: map[model.TokenID]time.Time{}}
 	if _, exists := t.repositories.LoadOrStore(name, r); !exists {
 		time.AfterFunc(raceTimeout, func() { t.removeExpired(name, r) })
 	}

@@ -260,3 +260,13 @@ func TestTable_rarelyDelaysClientsThatDoNotWriteTheBranch(t *testing.T) {
 		})
 	}
 }
+
+func TestTable_givesNoFurtherTurnsToWritersThatAreSlowerThanAnyTurn(t *testing.T) {
+	runWithTable(t, func(t *testing.T, main *branch) {
+		const turnCount = 8000
+		shape := raceShape{rebaseDuration: 200 * time.Millisecond, stalledCount: 50}
+		main.postPush(255, -1)
+		main.runRace(t.Context(), shape, turnCount*(shape.rebaseDuration+5*time.Millisecond))
+		require.Greater(t, float64(main.tip), 0.8*turnCount)
+	})
+}
