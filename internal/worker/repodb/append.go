@@ -72,9 +72,17 @@ func CreateWithJournal(dataDirectory string, request *actorapi.CheckpointRequest
 		uint64(frameOverhead+countFrameBytes(request.Effects)) > getJournalLimit(request.ClusterVersion) {
 		return false, err
 	}
-	file, err := openFile(GetPath(dataDirectory, request.Repo), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	const flags = unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL
+	path := GetPath(dataDirectory, request.Repo)
+	file, err := openFile(path, flags)
+	if errors.Is(err, os.ErrNotExist) { // With thousands of shards, many databases are the first of their shard.
+		if err := CreateShardDirectory(filepath.Dir(path)); err != nil {
+			return false, err
+		}
+		file, err = openFile(path, flags)
+	}
 	if err != nil {
-		return false, nil //nolint:nilerr // Checkpoint handles an existing file and a missing directory.
+		return false, nil //nolint:nilerr // Checkpoint handles an existing file.
 	}
 	defer file.Close()
 	content := slices.Concat(template, encodeEmptyJournal(request.Repo, 0))

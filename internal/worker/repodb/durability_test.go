@@ -26,6 +26,11 @@ func TestDatabase_everyWriteIsDurable(t *testing.T) {
 			_, err := AppendEffects(h.directory, h.newRequest(2, 2))
 			return err
 		}},
+		"create with journal and directory": {0, func(h *history) error {
+			isCreated, err := CreateWithJournal(h.directory, h.newRequest(1, 2))
+			require.True(h.t, isCreated || err != nil)
+			return errors.Join(err, durable.SyncDirectory(GetShardDirectory(h.directory, h.repo.Shard())))
+		}},
 		"create with journal": {1, func(h *history) error {
 			require.NoError(h.t, Remove(h.directory, h.repo))
 			_, err := CreateWithJournal(h.directory, h.newRequest(1, 2))

@@ -93,7 +93,6 @@ func TestAppendEffects_requiresFileThatEndsBeforeFirstSeq(t *testing.T) {
 
 func TestCreateWithJournal_createsOnlyAMissingDatabaseFromFirstSeq(t *testing.T) {
 	h := newHistory(t, 1, 40, 2500, 100)
-	require.NoError(t, CreateShardDirectory(GetShardDirectory(h.directory, h.repo.Shard())))
 	createDatabase := func(firstSeq, lastSeq uint64) bool {
 		isCreated, err := CreateWithJournal(h.directory, h.newRequest(firstSeq, lastSeq))
 		require.NoError(t, err)
