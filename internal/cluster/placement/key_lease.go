@@ -87,7 +87,7 @@ func (s *Service) isReplicaPeerReachable() bool {
 func (s *Service) isSoleVoter() bool { return s.Host.HasSoleVoter() }
 
 // ConfirmKeys returns once the node knows the retirements of its peers. If hasWaited is set, its keys may have changed.
-func (s *Service) ConfirmKeys(ctx context.Context) (hasWaited bool, err error) {
+func (s *Service) ConfirmKeys(parent context.Context) (hasWaited bool, err error) {
 	if s.keyLease.isValid(time.Now()) {
 		return false, nil
 	}
@@ -95,7 +95,7 @@ func (s *Service) ConfirmKeys(ctx context.Context) (hasWaited bool, err error) {
 		return false, status.Errorf(status.Unavailable, "node %s has not joined a cluster yet", s.Identity.Name)
 	}
 	s.Receiver.nodeSignal.Notify()
-	ctx, cancel := context.WithTimeout(ctx, keyConfirmationTimeout)
+	ctx, cancel := context.WithTimeout(parent, keyConfirmationTimeout)
 	defer cancel()
 	for !s.keyLease.isValid(time.Now()) {
 		if s.keyLease.pollMutex.TryLock() {

@@ -87,5 +87,8 @@ func GetCode(err error) Code {
 	if err == nil {
 		return ""
 	}
-	return Convert(err).Code
+	if wrapped, ok := errors.AsType[*Error](err); ok {
+		return wrapped.Code
+	}
+	return Internal
 }
