@@ -9,7 +9,7 @@ import (
 
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/pktline"
-	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
@@ -22,7 +22,7 @@ const fetchKeepaliveInterval = time.Second
 // e.output until it has called stop, which may be repeated. It returns nil, or the prefix with
 // which the response has begun.
 func (e exchange) startKeepalives(ctx context.Context, call shardapi.FetchCall) (stop func() (sentPrefix []byte)) {
-	if call.ProtocolV2 && uploadpack.IsListRefsRequest(call.Body) { // A list of refs has no side band.
+	if call.ProtocolV2 && protocol.IsListRefsRequest(call.Body) { // A list of refs has no side band.
 		return func() []byte { return nil }
 	}
 	return e.scheduleKeepalives(ctx, call)

@@ -122,6 +122,12 @@ func (r *UploadRequest) parseCapabilityV2(line string) error {
 	return nil
 }
 
+// IsListRefsRequest reports whether the body of a v2 request starts with the command ls-refs.
+func IsListRefsRequest(body []byte) bool {
+	_, line, _, _ := pktline.Cut(body) // A malformed packet has no line.
+	return string(pktline.TrimNewline(line)) == "command=ls-refs"
+}
+
 func (r *UploadRequest) parseListRefsArgument(line []byte) error {
 	switch keyword, value := cutWord(line); string(keyword) {
 	case "ref-prefix":

@@ -2,19 +2,12 @@ package uploadpack
 
 import (
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 )
 
 // responseByteCost accounts for the memory of a response rather than for its CPU time.
 const responseByteCost revwalk.Cost = 10
-
-// IsListRefsRequest reports whether the body of a v2 request starts with the command ls-refs.
-func IsListRefsRequest(body []byte) bool {
-	_, line, _, _ := pktline.Cut(body) // A malformed packet has no line.
-	return string(pktline.TrimNewline(line)) == "command=ls-refs"
-}
 
 // ServeListRefs answers a short and valid ls-refs request without a store. Any other request needs Serve.
 func ServeListRefs(refs protocol.Refs, defaultBranch string, format object.Format, body []byte) (response []byte, isServed bool) {

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
@@ -42,7 +43,7 @@ func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*acto
 		return nil, err
 	}
 	defer view.Release()
-	if request.ProtocolV2 && uploadpack.IsListRefsRequest(request.Body) &&
+	if request.ProtocolV2 && protocol.IsListRefsRequest(request.Body) &&
 		uploadpack.IsLongListRequest(&view.Refs, request.Repo.Format, request.Body, actorapi.MaxCachedRefs) {
 		return &actorapi.FetchResponse{IsListDeferred: true}, nil
 	}

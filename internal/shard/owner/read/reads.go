@@ -140,7 +140,7 @@ func (l Leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 		return nil, err
 	}
 	request := &actorapi.FetchRequest{Repo: l.GetCurrentState(repository), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack, IsFromGit: call.IsFromGit}
-	if call.ProtocolV2 && uploadpack.IsListRefsRequest(call.Body) {
+	if call.ProtocolV2 && protocol.IsListRefsRequest(call.Body) {
 		if err := l.checkTurn(&call.Target, false); err != nil {
 			return nil, err
 		}
