@@ -51,6 +51,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Garbage collection](design/garbage-collection.md)
 - [Git over HTTP](design/git-over-http.md)
 - [One service beneath every transport](design/git-service.md)
+- [The headroom of a busy node's heap](design/heap-headroom.md)
 - [One hot repository](design/hot-repository.md)
 - [The HTTP fast path](design/http-fast-path.md)
 - [One HTTP server](design/http-server.md)
