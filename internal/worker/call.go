@@ -39,6 +39,8 @@ type route struct {
 	isBackground bool
 	// isDerivation is set for a call that calls on actors wait for.
 	isDerivation bool
+	// isBatch is set for the validation of small pushes, which their owner can also decide without it.
+	isBatch bool
 	// requestBytes is the memory that the call needs whatever the repository contains.
 	requestBytes int
 	affinity     affinity
@@ -130,7 +132,7 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 		chosen.key, chosen.queue, chosen.isLong = request.Repo.GetFamilyKey(), p.queues.write, request.IsMajor
 		if methodID == actorapi.Ingest.GetID() {
 			chosen.queue, chosen.isExclusive = p.queues.upload, true
-			if len(request.Batch) > 0 { // The next batch follows at once, and a new worker would map and verify every index.
+			if chosen.isBatch = len(request.Batch) > 0; chosen.isBatch { // The next batch follows at once, and a new worker would map and verify every index.
 				chosen.affinity = affinity{key: chosen.key.Repository, isMoved: true}
 			}
 		} else {

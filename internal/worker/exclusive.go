@@ -55,7 +55,15 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	var preempt context.CancelFunc
 	acquired.preempted, preempt = context.WithCancel(context.Background())
 	request := scheduler.Request{Key: chosen.key, IsLong: chosen.isLong, Preempt: preempt}
-	permit, err := acquirePermit(ctx, chosen.queue, request)
+	waitCtx := ctx
+	if chosen.isBatch {
+		// The large pushes of a fork can hold the share of the family for minutes, so its batches have another.
+		request.Key.Family = ^request.Key.Family
+		var cancel context.CancelFunc
+		waitCtx, cancel = context.WithTimeout(ctx, maxBatchWait)
+		defer cancel()
+	}
+	permit, err := acquirePermit(waitCtx, chosen.queue, request)
 	if err != nil {
 		return lease{}, err
 	}
@@ -64,7 +72,7 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	chargeCall := limiter.Get().ChargeWork
 	if isElastic {
 		chargeCall = limiter.Get().ChargeLongCall
-		if err := limiter.Get().AdmitLongCall(ctx, chosen.key); err != nil {
+		if err := limiter.Get().AdmitLongCall(waitCtx, chosen.key); err != nil {
 			permit.Release()
 			return lease{}, err
 		}

@@ -16,6 +16,8 @@ const (
 	maxExclusiveWait = 4 * time.Minute
 	// exclusiveQuantum is how long a call may keep the exclusive worker that is reserved for short calls.
 	exclusiveQuantum = 2 * time.Second
+	// maxBatchWait bounds the wait of a batch of small pushes for the queue and the limiter. It covers one preemption.
+	maxBatchWait = exclusiveQuantum + time.Second
 )
 
 // exclusiveQueues separates the calls that need an exclusive worker. The queues form four levels.

@@ -100,5 +100,5 @@ some of which raced. Of 23,724 acknowledged pushes none was lost. That was at ab
   The target needs merges that work on trees in memory, with one pack that is built and validated for the whole batch.
 - A landing's record takes about 130 bytes of the catalog for a day, beside over 3 KB of packs. It was left as it is. Replacing it by the overflow
   record, which needs no rows, would report every conflict behind an HTTP proxy as an unknown outcome. Its key could go into the event instead.
-- Batches share the queue of exclusive workers with the large pushes of their repository, and wait while those occupy its share.
+- While [large pushes](../bugs/batches-behind-large-pushes.md) occupy the workers for uploads, batches have only one.
 - Sealed packs of 32 MiB are never merged, so a lookup probes one more index for every 13,000 pushes.
