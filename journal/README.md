@@ -172,6 +172,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A page of a backup's listing exceeded the frame limit](bugs/backup-page-exceeds-frame.md)
 - [Retention kept only damaged backups](bugs/backup-retention-of-damaged-data.md)
 - [The batch example deleted a fork whose patch it had not collected](bugs/batch-example-broken-body.md)
+- [Large pushes to forks stopped the small pushes of their busy parent](bugs/batches-behind-large-pushes.md)
 - [A blank or repeated input lifted a limit](bugs/blank-input.md)
 - [Blocked log output hung a ready node](bugs/blocked-log-output.md)
 - [A flaky test of busy repositories](bugs/busy-repositories-test.md)
