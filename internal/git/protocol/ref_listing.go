@@ -55,12 +55,14 @@ func (l RefListing) AppendTo(buffer []byte, afterRef func(buffer []byte) ([]byte
 	if slices.ContainsFunc(l.prefixes, func(prefix string) bool { return strings.HasPrefix("HEAD", prefix) }) {
 		buffer = l.appendHead(buffer)
 	}
+	appendListedRef := func(ref model.Ref) bool { // The body of a range loop would be allocated for each prefix.
+		ref.Name = l.getListedName(ref.Name)
+		buffer, err = afterRef(l.appendRef(buffer, &ref, ""))
+		return err == nil
+	}
 	for _, prefix := range l.prefixes {
-		for ref := range l.refs.Iterate(prefix) {
-			ref.Name = l.getListedName(ref.Name)
-			if buffer, err = afterRef(l.appendRef(buffer, &ref, "")); err != nil {
-				return nil, err
-			}
+		if l.refs.Iterate(prefix)(appendListedRef); err != nil {
+			return nil, err
 		}
 	}
 	return pktline.AppendFlush(buffer), nil

@@ -120,6 +120,8 @@ type serverStream struct {
 	abort context.CancelFunc
 	// running is held during a request.
 	running sync.Mutex
+	// firstFrame is that of the latest request, whose Data the next one reuses.
+	firstFrame Frame
 }
 
 // serveStream leaves the requests to another goroutine, because only its own return interrupts RecvMsg and SendMsg.
@@ -154,8 +156,11 @@ func (s *Server) serveStream(_ any, transport grpc.ServerStream) error {
 
 // serveRequest waits for a request and answers it. It reports whether another one may follow.
 func (s *serverStream) serveRequest() (isReusable bool) {
-	var first Frame
-	if s.RecvMsg(&first) != nil || first.Request == nil {
+	first := &s.firstFrame
+	if *first = (Frame{Data: first.Data}); cap(first.Data) > smallFrameBytes { // An idle stream keeps little memory.
+		first.Data = nil
+	}
+	if s.RecvMsg(first) != nil || first.Request == nil {
 		return false
 	}
 	s.running.Lock()
@@ -163,7 +168,7 @@ func (s *serverStream) serveRequest() (isReusable bool) {
 	if s.ctx.Err() != nil {
 		return false
 	}
-	exchange := newExchange(s, &first)
+	exchange := newExchange(s, first)
 	defer exchange.release()
 	head, node := first.Request, s.server.node
 	switch {

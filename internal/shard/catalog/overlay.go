@@ -124,6 +124,10 @@ func getRow[T any, P rowPointer[T]](o *overlay, key string) P {
 	if cached, found := o.storedRows.Peek(key); found {
 		return cached.(P)
 	}
+	return loadRow[T, P](o, strings.Clone(key)) // With the copy, callers can build key on their stacks.
+}
+
+func loadRow[T any, P rowPointer[T]](o *overlay, key string) P {
 	data := o.store.Get(key)
 	if data == nil {
 		// Every request, or every push, asks for these rows of its token.
