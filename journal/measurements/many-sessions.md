@@ -123,3 +123,33 @@ The generator's CPU time shows how much the guest varied.
 Most of the loss came with 679e562, which gave up [the parser and poller for plain connections](../design/http-fast-path.md). A fetch has also gained a request,
 since it is answered in protocol v2. **The 0.70 times 0b2bdf3 has not been won back.** The limiter's own code is under 1% of the profile above. Its waits
 are the likely cause of the fetch p99 on a larger cluster, because the busiest of these sessions exceed a repository's tenth of a CPU, but that was not tested.
+
+Side by side at 1,500 operations/s, 0b2bdf3 and bb04acd both took 880 µs, but the newer one had twice the median latency and a p99 of 143 ms against 42. The cause was not found.
+Alone at saturation they took 419, 417 and 466 µs against 575, 652 and 628. The profiles of the last pair, in which the generator also became 20% dearer, show where:
+
+| µs for an operation | 0b2bdf3 | bb04acd |
+| --- | --: | --: |
+| Clients' connections and handlers | 160 | 286 |
+| Calls and messages between nodes | 118 | 144 |
+| Workers | 87 | 108 |
+| The rest | 87 | 91 |
+
+Only the first row grew by more than the generator did. It holds the additional request of protocol v2 and the runtime's poller, and no check in it exceeds 10 µs.
+
+## What 8,192 shards cost
+
+Two clusters of three nodes shared four vCPUs, with 600 sessions, client TLS and 900 operations/s each. Over the whole window of 45 s, an operation took 1,493 µs with 48 shards and 1,601 with 8,192.
+A profile of 25 s within it showed a difference of only 2.4%. The rest is probably the first use of the larger heap's pages, and one forced collection for a heap profile.
+
+| Difference in the profile, µs | | Change |
+| --- | --: | --- |
+| Marking | 18 | [More headroom](../design/heap-headroom.md), which only a busy node gets |
+| Checkpoints that share no sync of the catalog | 8 | None |
+| Lookups by shard in `sync.Map` | 6 | `model.ShardTable` |
+| Ticks | 3 | None |
+
+The first checkpoint of a shard finds no directory, and left its first database to a worker and SQLite. With 2,048 replicas on a node, that was half of the databases written in the
+first minutes. The node now creates the directory. Writing databases fell from 29.5 to 22.4 µs an operation, in one profile each.
+
+Forwarding the outbox had no visible share. The replicas of a feed's shard keep its events decoded until their checkpoint, which was 29% of one node's live objects, and is bounded
+only by the feed's 256 MiB. An earlier checkpoint would free them, but would write rows that now expire in memory, so it was not built.

@@ -76,7 +76,7 @@ func CreateWithJournal(dataDirectory string, request *actorapi.CheckpointRequest
 	path := GetPath(dataDirectory, request.Repo)
 	file, err := openFile(path, flags)
 	if errors.Is(err, os.ErrNotExist) { // With thousands of shards, many databases are the first of their shard.
-		if err := CreateShardDirectory(filepath.Dir(path)); err != nil {
+		if err = CreateShardDirectory(filepath.Dir(path)); err != nil {
 			return false, err
 		}
 		file, err = openFile(path, flags)
