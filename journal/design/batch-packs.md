@@ -81,6 +81,12 @@ A wrong guess: the checkpoint was expected to need a redesign. With the packs ou
 | The same after step 2, with `--cpus 7` and with `--cpus 22` | 5,111; 4,705 | | 39; 0 | 8.0; 7.2 |
 
 The first load misses the condition of no refusal. The one recorded error was a 429 of the gateway's queue `continuation` in the fifth second.
+That queue had room for 1,024 waiting pushes beside a share of 2,048, and the writers gather at whichever gateway is slowest. It now has room for 4,096.
+On four to five cores of a busy machine, 20 s of this load had 1,673 and 82 refusals before that change, and none in one run after it.
+
+Half of the slots for one repository cannot shut out a neighbour, because a request stops counting after 100 ms and the neighbour is then first.
+Beside 4,000 and 5,000 writers, none of 378 small pushes to other repositories of the same owner failed, and the slowest took under 1 s.
+They do get 429 once the writers exceed a node's limit of connections, with the former share too.
 
 Its limit is no longer serial. `Prepare` took 12% of one core, which would allow about 60,000 pushes/s. Validation and merging took 8.2 cores in six
 workers, which is the share of one repository on a node with 7 CPUs. Of that, loading delta bases is 49%. Lookups, which are partly within it, had grown to 25%

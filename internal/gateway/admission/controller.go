@@ -26,6 +26,9 @@ const (
 	transferUnitBytes = 256 << 10
 
 	maxContentSlots = 128
+	// maxWaitingContinuations equals the length of the initial queue. An advertisement is answered in microseconds
+	// and a push waits for a batch, so most writers of a busy repository can be in this queue at once.
+	maxWaitingContinuations = 4096
 
 	// Beyond maxRejectionRate a second, a request that fails before admission is answered after rejectionDelay.
 	maxRejectionRate = 200
@@ -66,7 +69,7 @@ func NewControllerWithLimiter(directory string, load *limiter.Limiter) *Controll
 	bodyBytes := budget.RequestBodies.GetBytes()
 	return &Controller{
 		Initial:      load.Slots,
-		Continuation: limiter.NewSlotQueue(scheduler.Config{Name: "continuation", Capacity: load.GetMaxSlots(), Share: load.GetMaxSlots() / 2, MaxWaiting: 1024, Timeout: limiter.MaxGatewayWait}),
+		Continuation: limiter.NewSlotQueue(scheduler.Config{Name: "continuation", Capacity: load.GetMaxSlots(), Share: load.GetMaxSlots() / 2, MaxWaiting: maxWaitingContinuations, Timeout: limiter.MaxGatewayWait}),
 		Content:      limiter.NewSlotQueue(scheduler.Config{Name: "content", Capacity: maxContentSlots, Share: 32, MaxWaiting: 1024, Timeout: limiter.MaxGatewayWait}),
 		uploads:      scheduler.NewQueue(scheduler.Config{Name: "upload", Capacity: 64, Share: 32, MaxWaiting: 1024, Timeout: time.Minute}),
 		loggedBytes:  scheduler.NewQueue(scheduler.Config{Name: "logged-upload", Capacity: maxLoggedBytes, Share: maxLoggedBytes / 2, MaxWaiting: 1024, Timeout: time.Minute}),
