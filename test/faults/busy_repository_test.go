@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +23,7 @@ import (
 	"gitfleet/bench/gitclient"
 	"gitfleet/bench/workload"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/test/testcluster"
 )
 
@@ -30,7 +33,7 @@ const (
 	batchPackMetric = `gitfleet_shard_batch_packs_total{result="ok"}`
 )
 
-var busyFaultCount = flag.Int("busy-faults", 0, "number of faults of TestPromisesHoldInABusyRepository, which has 5 kinds")
+var busyFaultCount = flag.Int("busy-faults", 3, "number of faults of TestPromisesHoldInABusyRepository, which has 5 kinds")
 
 // busyRepository has a writer for each branch, and enough of them for batch packs.
 type busyRepository struct {
@@ -39,6 +42,8 @@ type busyRepository struct {
 	remotes           []gitclient.Remote
 	branches          []*busyBranch
 	acknowledgedCount atomic.Int64
+	// failpointDirectory is common to all nodes.
+	failpointDirectory string
 }
 
 // busyBranch is what the writer of a ref knows about it.
@@ -128,6 +133,23 @@ func (r *busyRepository) waitForPushes() {
 	})
 }
 
+// waitForBatchPack returns once a node has stored a further batch pack. If the writers are slower than the
+// cluster, pushes accumulate only while the write queue is held.
+func (r *busyRepository) waitForBatchPack() {
+	initialCount, path := r.cluster.SumMetric(batchPackMetric), filepath.Join(r.failpointDirectory, string(failpoint.Prepared))
+	var holdDuration time.Duration
+	testcluster.WaitUntil(r.t, func() error {
+		if r.cluster.SumMetric(batchPackMetric) > initialCount || r.t.Failed() {
+			return nil
+		}
+		require.NoError(r.t, os.WriteFile(path, nil, 0o600))
+		holdDuration += 100 * time.Millisecond
+		time.Sleep(holdDuration)
+		require.NoError(r.t, os.Remove(path))
+		return errors.New("no batch pack was stored")
+	})
+}
+
 // collectBranch creates a branch, deletes it and prunes its commit.
 func (r *busyRepository) collectBranch(seed uint64) {
 	branch := &busyBranch{name: fmt.Sprint("refs/heads/collected-", seed), commits: r.branches[0].commits.GetBaseline().NewBranch(^seed)}
@@ -158,11 +180,11 @@ func (r *busyRepository) checkFinalState() {
 }
 
 func TestPromisesHoldInABusyRepository(t *testing.T) {
-	if *busyFaultCount == 0 {
-		t.Skip("it saturates several CPUs; run it with -busy-faults")
-	}
-	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, NodeFlags: []string{"--checkpoint-bytes=2MiB"}})
-	r, token := &busyRepository{t: t, cluster: cluster}, cluster.Nodes[0].CreateRepository(busyName).Token
+	failpointDirectory := t.TempDir()
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, NodeFlags: []string{"--checkpoint-bytes=2MiB"}, ConfigureNode: func(node *testcluster.Node) {
+		node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+failpointDirectory)
+	}})
+	r, token := &busyRepository{t: t, cluster: cluster, failpointDirectory: failpointDirectory}, cluster.Nodes[0].CreateRepository(busyName).Token
 	for _, node := range cluster.Nodes {
 		endpoint, err := gitclient.NewEndpoint(node.URL)
 		require.NoError(t, err)
@@ -186,12 +208,11 @@ func TestPromisesHoldInABusyRepository(t *testing.T) {
 		func(owner *testcluster.Node) { owner.Pause(); r.waitForPushes(); owner.Resume() },
 		func(*testcluster.Node) { cluster.KillAll(); cluster.StartAll() },
 	}
-	var batchPackCount float64
 	for index := range *busyFaultCount {
 		r.waitForPushes()
 		cluster.WaitUntilHealthy()
+		r.waitForBatchPack()
 		owner := cluster.GetOwner(busyName)
-		batchPackCount = max(batchPackCount, owner.ReadMetric(batchPackMetric))
 		t.Logf("fault %d on %s after %d pushes", index%len(injectors), owner.ID, r.acknowledgedCount.Load())
 		injectors[index%len(injectors)](owner)
 	}
@@ -200,5 +221,4 @@ func TestPromisesHoldInABusyRepository(t *testing.T) {
 	writers.Wait()
 	cluster.WaitUntilHealthy()
 	r.checkFinalState()
-	require.Positive(t, batchPackCount, "no batch pack was stored")
 }
