@@ -204,7 +204,7 @@ func (r *collectedRepository) preparePush(isLarge bool) (commit func() (rejectio
 }
 
 // prepareBatchPack validates random pushes, which may race, and returns a function that tries to commit their batch pack.
-func (r *collectedRepository) prepareBatchPack(counts map[string]int) (commit func()) {
+func (r *collectedRepository) prepareBatchPack(counts map[string]int) (commit func() (isStored bool)) {
 	var pushes []generatedPush
 	var mutations []actorapi.Mutation
 	for range 3 {
@@ -212,9 +212,9 @@ func (r *collectedRepository) prepareBatchPack(counts map[string]int) (commit fu
 		mutations = append(mutations, pushes[len(pushes)-1].mutation)
 	}
 	staged := r.ingestBatch(mutations...)
-	return func() {
+	return func() bool {
 		if staged.PendingPack == nil {
-			return
+			return false
 		}
 		isRefused := r.commitBatchPack(staged, mutations...).RefusesBatchPack
 		if counts[fmt.Sprint("batch pack refused ", isRefused)]++; !isRefused {
@@ -222,6 +222,7 @@ func (r *collectedRepository) prepareBatchPack(counts map[string]int) (commit fu
 				r.recordAcceptedPush(pushes[index])
 			}
 		}
+		return !isRefused
 	}
 }
 
@@ -290,9 +291,8 @@ func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[strin
 	commitLatePush, commitLateBatchPack := r.preparePush(true), r.prepareBatchPack(counts)
 	collection, pushCount := r.stageCollection(request), random.IntN(5)/2
 	for range pushCount {
-		if random.IntN(3) == 0 {
-			r.prepareBatchPack(counts)()
-		} else {
+		// The assertions below accept more if pushCount is above 0, so each iteration must commit a push.
+		if random.IntN(3) > 0 || !r.prepareBatchPack(counts)() {
 			require.Empty(t, r.preparePush(random.IntN(4) == 0)())
 		}
 	}
