@@ -135,3 +135,58 @@ The profile is flat. These are shares of the node processes, from six nodes on t
 
 In the proxy, the kernel's handling of loopback connections is the largest part. With 500 slow clones of 3 MB its peak was 116 MB, of which 52 MB were the mapped binary.
 Each connection to a node adds 54 kB, so 400 of them beside those clones would exceed 128 MB.
+
+## With caches, at saturation
+
+The first measurement left out the pack cache, which the systemd unit has, and did not saturate the nodes. These are three alternating runs of 14 s on the same
+kind of machine, with 5,000 sessions. The host took CPU time from the first pair. No answer was wrong, refused or failed.
+
+| | 06eae7c, direct, 256 clients | Proxies with caches, 1,024 clients |
+| --- | --- | --- |
+| Operations/s per server core | 776, 849, 852 | 1,889, 2,188, 2,246 |
+| Server µs per operation | 1,289, 1,178, 1,173 | 529, 457, 445 |
+| Operations/s per core, with the proxies' | | 1,085, 1,233, 1,264 |
+| Push p99, ms | 101, 85, 84 | 233, 199, 195 |
+
+That is **2.58 times**, and 1.8 times the floor. The goal of 3 is missed. Neither column is within the p99 limit of 50 ms, and neither 30,000 sessions nor a window of 330 s was measured.
+
+These single steps were tried with six nodes on two cores of a busy machine, where equal runs differ by up to 12%.
+
+| Step | Result |
+| --- | --- |
+| The pack cache | 730 µs became 649, in one run each. Sending packs fell from 3.7% of a node to 0.9% |
+| `model.ShardTable` instead of `sync.Map` for groups, owners and routes | Those lookups were 2.2% of a node, presumably as cache misses. Too small to time |
+| Pooled small frames, no header map, no keepalive timer for `ls-refs`, catalog keys on the stack | The sites were about a tenth of the allocations, or 1% of a node. Too small to time |
+| A term report waits up to 2 ms for another frame to the same node | Dropped. 555 and 494 µs against 500 and 509, and 1.70 and 1.31 writes to peers and workers for each read against 1.65 and 1.60 |
+| One request for a fetch | Not built. The pack would come from a request that began before the client's, against invariant 1 |
+
+I had expected batched term reports to gain most. But a saturated node's writer already joins what one poll of the network produces, and with 1,000 nodes
+two reads rarely share a follower. Joining the responses to one proxy has the same limit.
+
+What remains is flat. Workers use a fifth of the server's CPU time, and a node allocates about 26 kB in 220 objects for each operation.
+
+| Part of a node, in the three saturated runs | Share |
+| --- | --- |
+| System calls, which overlap the other rows | 17 to 18% |
+| Allocation and collection, which overlap too | 13 to 17% |
+| Tunnels: writing; reading | 6 to 9%; 5 to 6% |
+| Peers and workers: writing; reading | 8 to 11%; 5% |
+| Fetches, without their admission | 14 to 15% |
+| Their admission, which is the skipped advertisement | 2 to 3% |
+| Pushes and their advertisements | 12 to 14% |
+| Raft's executor; applying; syncs | 9%; 3 to 4%; 2 to 4% |
+
+At saturation 2 to 4% of the reads are repeated without a term report, presumably because it took more than 25 ms. Three times would need another 14% of the CPU time, from several of these rows.
+
+## Wall time of git
+
+Git 2.39.5 pushed and fetched one changed file of 100, with a relay that adds 1 ms to each round trip and to each new connection. Both paths reached the same one of three nodes, so the
+proxy had no direct route. Cells are the medians of 15 alternating commands, in ms, for three runs on a quiet machine.
+
+| | Push | Fetch |
+| --- | --- | --- |
+| HTTPS | 69, 66, 65 | 66, 65, 64 |
+| HTTPS with an empty `GIT_SSL_CAPATH` | 33, 30, 30 | 34, 33, 32 |
+| Proxy | 27, 27, 25 | 29, 27, 26 |
+
+The proxy takes **0.38 to 0.43 times** as long as unconfigured git. Nearly all of that gain is the CA directory that git no longer loads: against the second row it is 0.81 to 0.88 times.
