@@ -124,7 +124,7 @@ Most of the loss came with 679e562, which gave up [the parser and poller for pla
 since it is answered in protocol v2. **The 0.70 times 0b2bdf3 has not been won back.** The limiter's own code is under 1% of the profile above. Its waits
 are the likely cause of the fetch p99 on a larger cluster, because the busiest of these sessions exceed a repository's tenth of a CPU, but that was not tested.
 
-Side by side at 1,500 operations/s, 0b2bdf3 and bb04acd both took 880 µs, but the newer one had twice the median latency and a p99 of 143 ms against 42. The cause was not found.
+Side by side at 1,500 operations/s, 0b2bdf3 and bb04acd both took 880 µs, but the newer one had twice the median latency and a p99 of 143 ms against 42. With the cores to itself, its fetch p99 was 37 and 16 ms against 13 and 12. The cause was not found.
 Alone at saturation they took 419, 417 and 466 µs against 575, 652 and 628. The profiles of the last pair, in which the generator also became 20% dearer, show where:
 
 | µs for an operation | 0b2bdf3 | bb04acd |
