@@ -1,6 +1,7 @@
 # An expired attempt consumed the upload of a slow push
 
-- **Symptom:** A push whose pack took the owner over two minutes got 503 after four uploads, if its shard had 32 other writes meanwhile. Nothing was applied.
+- **Symptom:** A push whose pack took the owner over two minutes got 503 after six uploads and 758 s, if its shard had 32 other writes meanwhile. Nothing was applied.
+  Without those writes, and with the fix, it succeeds after one upload.
 - **Cause:** The gateway chooses an attempt's base before the upload. The owner checks the attempt's age before it claims the upload, and the gateway
   then sends a new attempt for the same upload. That check counted 1,024 newer records, and relied on the catalog keeping 1,280. Cluster version 5 keeps
   only 32 aged ones, so an attempt passed the check, claimed the upload, and was refused when its entry was applied. That released the upload,

@@ -43,7 +43,7 @@ In the simulation, groups fell asleep 17,828 times during the faults of 300 hist
 | A forced recovery called every shard from every shard: 200 million calls | The shards of a node share each sweep. From one survivor, the command took 7.4 s and the last shard had its pins 3 s later |
 | A listing decoded three records in each shard, and one moved shard split the batch into single calls | Scans stop at the page's last name, and a failed batch is halved |
 
-One guess was wrong: the elections are not most of a failover's work. 8,192 demotions and five first rounds for each new leader followed them, and are now paced.
+One guess was wrong: the elections are not most of a failover's work. 8,192 demotions and five first rounds for each new leader followed them, and are now [paced](../bugs/slow-demotions.md).
 Replicas also woke when a heartbeat was merely late, which lengthened the ticks before the timeout. They now wake at the timeout. The gains of these three changes were not measured separately.
 
 ## Results

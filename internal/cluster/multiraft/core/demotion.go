@@ -18,8 +18,9 @@ import (
 // minVoterCount keeps every entry on two disks.
 const minVoterCount = 2
 
-// maxDemotionsPerTick leaves most of the CPU to the requests that have waited for the elections.
-const maxDemotionsPerTick = 128
+// maxDemotionsPerTick keeps a tick short. A group that has not demoted its lost voter stops if another voter
+// restarts, so the 4,096 groups that a node can then lead with the default shard count must take under a second.
+const maxDemotionsPerTick = 512
 
 // demoteLostVoter proposes one demotion if the remaining voters can commit it.
 func (r *Replica) demoteLostVoter() {
