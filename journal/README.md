@@ -438,6 +438,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A repeated ref update gets an unknown outcome beside another push of its token](bugs/shared-token-repetition.md)
 - [A delta of 2 bytes made a repository unclonable](bugs/short-delta.md)
 - [Silent connections delayed every push](bugs/silent-connections-delay.md)
+- [Paced demotions left most shards exposed to a second crash](bugs/slow-demotions.md)
 - [A slow node declared its connections faulty during a repair](bugs/slow-handshakes-are-no-fault.md)
 - [A drain onto a node with very slow syncs stalls under steady writes](bugs/slow-learner-never-caught-up.md)
 - [The kernel closed the connection of a slow reader](bugs/slow-reader-disconnected.md)
