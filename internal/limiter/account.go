@@ -16,6 +16,8 @@ type account struct {
 	balance, reserved time.Duration
 	// withinShareAt is when the repository's cheap requests so far, or the credit that the family has spent, fit in their share.
 	withinShareAt time.Duration
+	// busyUntil is withinShareAt for maxRepositoryShare of one CPU.
+	busyUntil time.Duration
 	// elasticAt is when the account last had elastic work.
 	elasticAt time.Duration
 	// requests and loadSpikeAt describe a family to detectLoadSpike.
@@ -97,7 +99,7 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 		return l.admitElasticRequest(ctx, key, cost, now)
 	}
 	repository, family := l.accounts.getAccounts(key)
-	withinShareAt := max(repository.withinShareAt, now) + scaleDuration(cost, 1/maxRepositoryShare)
+	withinShareAt := max(repository.withinShareAt, now) + scaleDuration(cost, 1/l.getShare(key))
 	switch {
 	case min(repository.getDeficit(), family.getDeficit()) > quantum:
 		return l.waitForDeficit(ctx, key, getOwnFlowKey(key), repository.getDeficit(), now)
@@ -115,10 +117,25 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 		return l.cpu.waitWithTimeout(ctx, getExcessFlowKey(key), cost, now, maxExcessWait)
 	}
 	repository.withinShareAt = withinShareAt
+	// Such a repository waits mostly for its own actor, so its latency says nothing about the node.
+	if busyUntil := max(repository.busyUntil, now) + scaleDuration(cost, 1/maxRepositoryShare); busyUntil > now+2*window {
+		repository.elasticAt = now
+	} else {
+		repository.busyUntil = busyUntil
+	}
 	repository.addBalance(quantum)
 	family.recentCredit, family.creditedAt = family.getRecentCredit(now)+quantum, now
 	family.addBalance(l.cpu.serveGroup(&family.waiters, quantum))
 	return nil
+}
+
+// getShare returns the CPUs up to which the cheap requests of key do not wait. Only an owner's keys have a family.
+// The others, such as that of one caller's forks, have an account on every gateway, and cost the other nodes too.
+func (l *Limiter) getShare(key scheduler.Key) float64 {
+	if key.Family == 0 {
+		return maxRepositoryShare
+	}
+	return maxRepositoryShare * float64(l.cpuCount)
 }
 
 // AdmitSharedRequest is AdmitRequest for a request that no repository pays for. A listing visits every shard, and its

@@ -112,3 +112,14 @@ func TestLimiter_servesBurstOfOneRepositoryThatFollowsCongestion(t *testing.T) {
 		requests.Wait()
 	})
 }
+
+func TestLimiter_shareOfRepositoryGrowsWithCPUCount(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.cpuCount = 8
+		s.startCongestion()
+		key := listKeys("a", 1, 1)[0]
+		require.InEpsilon(t, 8*(maxRepositoryShare+minElasticShare), measureRates(s.startClients(RequestCost, key, key, key))[0], 0.1)
+		require.False(t, s.IsInteractive(key))
+		require.Equal(t, maxRepositoryShare, s.getShare(scheduler.NewKey("a/forks")))
+	})
+}

@@ -29,7 +29,7 @@ const (
 	quantum = time.Millisecond
 	// maxBalance bounds the credit and the deficit of an account.
 	maxBalance = 500 * time.Millisecond
-	// maxRepositoryShare is the fraction of one CPU up to which the cheap requests of a repository are interactive.
+	// maxRepositoryShare is the fraction of the node's CPUs up to which the cheap requests of a repository do not wait.
 	maxRepositoryShare = 0.1
 
 	// minSlotsPerCPU keeps enough requests in flight to fill the batches of a saturated node.
