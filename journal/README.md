@@ -63,6 +63,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Landing without retries](design/landing.md)
 - [Large pushes beside small ones](design/large-push-pacing.md)
 - [Distributing the layers of a moving parent](design/layer-distribution.md)
+- [A fair limiter for busy repositories](design/limiter-fairness.md)
 - [One limiter](design/limiter.md)
 - [Link failures](design/link-failures.md)
 - [Independent check of commit 963a109](design/liveness-branch.md)
