@@ -34,8 +34,8 @@ All ran on three vCPUs of a busy machine, alternating between the old code and a
 
 ## Dropped
 
-- **A larger share for the accounts of forks, creations and tokens.** In one run of `bench neighbours`, `fork-storm` then did 1.8 times the work, and its ratio of p99s rose from 1.6 to 3.0.
-  That of `token-storm` rose from 1.4 to 2.0. Every gateway has such an account, so only an owner's accounts grow with the CPUs.
+- **A larger share for the accounts of forks, creations and tokens.** Every gateway has such an account, and `token-storm` of `bench neighbours` then made 4,565 and 5,246 tokens instead of 1,900 and 2,973.
+  The ratios of p99s were too noisy to judge: `fork-storm` had 1.6 and 0.4 before, 3.0 and 1.8 with that share, and 3.4 with the final code.
 - **Idle CPUs as a signal.** While a quarter of the CPUs and at least one were idle in `/proc/stat`, the controller allowed 5 ms above the baseline instead of half of it. In a simulation with a
   baseline of 1 ms, elastic work then got the spare 0.6 CPUs instead of the floor. Two vCPUs cannot show what that costs the sessions' p99, so it is not in use.
 
