@@ -218,9 +218,9 @@ func (r *Replica) downloadDatabase(ctx context.Context, node model.NodeID, layer
 	return math.MaxInt64 - content.N, commit(file.Name())
 }
 
-// renameDownload fails if a later release has written the local database of id.
+// renameDownload fails if a later release has written the local database of id, unless that is a base.
 func (r *Replica) renameDownload(id model.RepoID, temporaryPath, path string) error {
-	if err := repodb.CheckSchemaVersion(r.config.DataDirectory, id); err != nil {
+	if err := repodb.CheckSchemaVersion(r.config.DataDirectory, id); err != nil && r.hasState() {
 		return err
 	}
 	return os.Rename(temporaryPath, path)

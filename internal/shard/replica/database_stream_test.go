@@ -129,6 +129,22 @@ func TestStreamDatabases_leavesTheFilesOfAReplicaWithState(t *testing.T) {
 	require.Equal(t, content, string(stored))
 }
 
+func TestRenameDownload_replacesAnUnknownVersionOnlyInABase(t *testing.T) {
+	f := newStreamFixture(t, 1)
+	id, path := f.databases[0].Repo, f.getPath(0)
+	replaceUnknownVersion := func() error {
+		directory := t.TempDir()
+		content := []byte(writeDatabase(t, directory, id, streamedSeq))
+		copy(content[60:], "\x00\x00\xba\x4c") // The user version of SQLite's header.
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		return f.renameDownload(id, repodb.GetPath(directory, id), path)
+	}
+	require.NoError(t, replaceUnknownVersion())
+	require.NoError(t, repodb.Verify(f.config.DataDirectory, f.databases[0]))
+	createLocalRepository(t, f.Replica, id)
+	require.ErrorContains(t, replaceUnknownVersion(), "format version")
+}
+
 func TestStreamDatabases_syncsOrRemovesEveryFile(t *testing.T) {
 	for _, databaseCount := range []int{1, 8} { // The larger batch syncs the file system.
 		f := newStreamFixture(t, databaseCount)

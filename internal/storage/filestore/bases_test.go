@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/knownbug"
 )
 
 func TestKeepShardAsBase_hidesAFileUntilAPullHasVerifiedIt(t *testing.T) {
@@ -40,4 +42,16 @@ func TestKeepShardAsBase_hidesAFileUntilAPullHasVerifiedIt(t *testing.T) {
 	spool.Finish(nil)
 	require.NoError(t, store.Pull(t.Context(), foreignID, spool.Extent()))
 	pullBase(func() { require.NoError(t, os.Rename(store.getPath(foreignID), path)) })
+}
+
+func TestKeepShardAsBase_hidesAFileAfterARestart(t *testing.T) {
+	stores := startStores(t)
+	replicateContent(t, testContent, stores...)
+	require.NoError(t, stores[0].KeepShardAsBase(1))
+	restarted, err := Open(stores[0].directory, new(transporttest.Cluster).StartNetwork(t, 1), new(transporttest.Cluster))
+	require.NoError(t, err)
+	defer restarted.Close()
+	knownbug.ExpectFailure(t, "a restart makes the unverified packs of a base count as copies", func(t require.TestingT) {
+		require.False(t, restarted.Has(testID))
+	})
 }

@@ -1,0 +1,18 @@
+# Damaged bases
+
+Both were found by overwriting random bytes in a third of a stopped node's files, after its repair and before its return.
+
+## A damaged version number stopped a move
+
+- **Symptom:** One shard stayed moving, and its snapshot failed every second with `has format version 47692`.
+- **Cause:** A copy never replaces a database that a later release may have written, and some damage to the header looks like that.
+  The rule protects a replica's only newer data. A base has none that is needed, and its other files are removed without this check.
+- **Fix:** A replica without state replaces the file.
+- **Test:** `TestRenameDownload_replacesAnUnknownVersionOnlyInABase`.
+
+## Open
+
+Only memory records that a pack belongs to a base. After a restart it counts as present, so the move completes and the node that had the
+intact pack removes it. When the other two nodes were then given up by `force-recover`, the pack was unreadable. That takes three faulty disks,
+but the move should not have lowered the number of intact copies. A replica that opens without a catalog could hide its packs, but a new
+follower's first packs look the same. `TestKeepShardAsBase_hidesAFileAfterARestart` is the expected failure.
