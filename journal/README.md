@@ -202,6 +202,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A lost compare-and-swap lacked `current_tip`](bugs/conflict-without-current-tip.md)
 - [A copy landed although the branch had its original](bugs/copy-below-the-base.md)
 - [A count missed a fork that released its parent meanwhile](bugs/count-misses-moved-fork.md)
+- [Damaged bases](bugs/damaged-bases.md)
 - [A damaged shared clone file was served for a second](bugs/damaged-hot-pack.md)
 - [A damaged inode of a directory or temporary file stopped a node](bugs/damaged-inode-at-start.md)
 - [A database of a dropped history counted as a copy](bugs/database-ahead-of-log.md)
