@@ -6,6 +6,9 @@ client TLS on separate machines, are the machines computing, sending, writing or
 **Answer for e6fe616: the typical machine waited, for the five slowest of 60.** The cluster completed about 75,000 of the 111,200 operations offered each second,
 while the median server had a third of its cores idle. No answer was wrong.
 
+**Answer for f6be779, which has the proxy and moves leaderships off slow nodes:** about 95,000 a second with plain git, and all but 0.5% through proxies. Both miss the
+limits on p99. See [the second table](#the-table-after-the-changes).
+
 ## Method
 
 60 servers and 40 generators were virtual machines with 8 vCPUs and 32 GiB. Each server ran one node with default settings, cgroups and client TLS, in one of three
@@ -91,3 +94,52 @@ A node logs at most ten slow requests a second, so these are samples. Three thin
 
 A wrong guess: the small run had 40% of its cores idle, and that seemed enough reserve for twenty times the machines. Its worst machine lost 0.6 cores, and the worst of
 60 lost 3.8.
+
+## The table after the changes
+
+This is f6be779 on 100 other machines of the same kind, with the same load and the new default of 8,192 shards. Their idle round trip was 3 ms, and their hosts withheld
+somewhat more. So the comparison with the first table is not an alternating one. For the second column, each generator ran six proxies with pack caches
+(`--proxy-program gitfleet --proxies 6`). A first attempt missed its start time, because its setup took about 125 s, and left its 900,000 written repositories on the cluster.
+
+| 111,200 operations/s offered, 900,000 live sessions | Plain git | Through proxies |
+|---|--:|--:|
+| Completed; refused; failed or never sent | 10.0 million; 0.56 million; 0.79 million | 8.9 million; 1,281; 45,071 |
+| **Time taken**, s | 100, and 77 more for the last request | 80, and 8 more |
+| **Least time** for the completed work, s: gitfleet's floor; with the tunnel | 9.4; 32 | 4.6; 19 |
+| Setup, s: half of the generators; 90%; last | 95; 96; 122 | 97; 98; 105 |
+| Window, s: the same | 141; 162; 177 | 79; 80; 88 |
+| Final check and deletion, s: the same | 32; 49; 61 | 12; 14; 18 |
+| Push p50; p99, ms | 3,570; 12,700 | 31; 10,900 |
+| Fetch p50; p99 | 3,600; 13,200 | 25; 10,900 |
+| Fork p50; p99 | 3,770; 12,600 | 70; 10,400 |
+| p99 of all operations: half of the generators; 90%; highest | 7,340; 15,500; 17,300 | 152; 4,460; 11,800 |
+| Control of eight bare round trips, p50; p99 | 141; 4,520 | Not run |
+| **Cores of the median server.** Computing: node; workers | 2.36; 0.58 | 1.48; 0.61 |
+| Sending: the tunnel's processes; kernel threads | 1.42; 0.37 | 1.07; 0.40 |
+| Waiting for the disk | 0.11 | 0.12 |
+| Withheld by the host: median; 90%; highest | 0.72; 2.5; 4.8 | 0.73; 2.8; 4.4 |
+| Idle | 2.5 | 3.3 |
+| gitfleet's CPU for an operation, µs | 1,860 | 1,090, and 990 in the proxies |
+| Packets for an operation | 42 | 13 |
+| MB/s that the median server sends | 65 | 8 |
+| Nodes that had given up some leaderships; all | 15; 8 | 19; 10 |
+
+The floor through proxies is 250 µs. The proxies' figure is from the machines' counters, over the same 70 s as the servers'.
+
+**Plain git: the last ones were behind slow gateways.** The slowest machines gave up their leaderships. But clients still
+chose those machines for one connection in 60, where the tunnel alone was overloaded: the control's p99.9 was 33 s. The two worst held 5,700 and 6,700 connections, and the five
+slowest requests all went through one of them. The generators ignore `/readyz`, which a load balancer would follow. That is the next thing to measure.
+
+**Proxies: the last ones were slow generators.** The host withheld 4.6 of the 8 cores of two generators, which fell 10 s behind their schedule. They sent
+5% of the load, so they set the p99. Three more had a p99 of 4 to 8 s, and lost 1.4 to 2.6 cores; their cause was not found. The refusals that were
+printed came from a proxy's own limit on connections. The median generator's p99 of 152 ms also misses the limit of 50.
+
+**What stands in the way now**
+
+| Measurement | Consequence |
+|---|---|
+| The tunnel and the kernel's threads use 0.6 to 0.7 of what gitfleet does, and the control's p99 exceeded 50 ms in every run | These machines cannot show the limits on latency. Reserve must cover the slowest machine, not the median |
+| With proxies, four nodes received all the forks, 140 a second each | There were four baselines. A single one would put all 556 on one node |
+| The median node won 0.4 to 0.5 elections a second, and with plain git retried 152 calls a second at a former leader | The withheld CPU moves between machines within minutes, and leaderships follow it. Gateways learn each move by a failed call |
+| A proxied node still writes 8,800 batches a second, or 5 for an operation | Messages between nodes, and to workers, are the largest remaining cost of sending |
+| Setup takes 96 s with and without proxies | Its 5,120 concurrent requests complete 19,000 a second, so each waits 270 ms. This was not profiled |
