@@ -150,6 +150,16 @@ kind of machine, with 5,000 sessions. The host took CPU time from the first pair
 
 That is **2.58 times**, and 1.8 times the floor. The goal of 3 is missed. Neither column is within the p99 limit of 50 ms, and neither 30,000 sessions nor a window of 330 s was measured.
 
+The same machine type gave these for 256 clients, in three alternating runs of 8 s, with the nodes 13 to 20% idle. The host again took CPU time from the first pair.
+
+| | Without caches | With caches |
+| --- | --- | --- |
+| Operations/s per server core | 1,406, 1,583, 1,586 | 1,714, 1,811, 1,787 |
+| Push p99, ms | 69, 60, 54 | 69, 53, 58 |
+
+So the cache gains 1.13 times by itself, and the fourfold clients about 1.2 times. **With as many clients as 06eae7c had, the ratio is 2.1.** 06eae7c was not run with 1,024.
+The first column includes the changes of code below and equals the first measurement, so they gained nothing that these runs show.
+
 These single steps were tried with six nodes on two cores of a busy machine, where equal runs differ by up to 12%.
 
 | Step | Result |
