@@ -10,9 +10,10 @@ Both were found by overwriting random bytes in a third of a stopped node's files
 - **Fix:** A replica without state replaces the file.
 - **Test:** `TestRenameDownload_replacesAnUnknownVersionOnlyInABase`.
 
-## Open
+## A restart made a damaged pack count
 
-Only memory records that a pack belongs to a base. After a restart it counts as present, so the move completes and the node that had the
-intact pack removes it. When the other two nodes were then given up by `force-recover`, the pack was unreadable. That takes three faulty disks,
+Only memory recorded that a pack belongs to a base. After a restart it counted as present, so the move completed and the node that had the
+intact pack removed it. When the other two nodes were then given up by `force-recover`, the pack was unreadable. That takes three faulty disks,
 but the move should not have lowered the number of intact copies. A replica that opens without a catalog could hide its packs, but a new
-follower's first packs look the same. `TestKeepShardAsBase_hidesAFileAfterARestart` is the expected failure.
+follower's first packs look the same. So an empty file in the shard's directory now records the base, before the catalog is removed, and a sweep deletes it once
+no pack is hidden. `TestKeepShardAsBase_hidesAFileAfterARestart` failed without it.

@@ -160,11 +160,12 @@ func (r *Replica) Destroy() error {
 	// because ListStoredShards lists their shard. If the shard returns first, the scans of its
 	// databases and extents keep the replica incomplete until it has copied the files again.
 	err := r.config.Disk.CheckFreeBytes(diskspace.MinForCheckpoints)
+	keepsBase := err == nil && r.keepsBase() && r.config.Extents.KeepShardAsBase(r.id) == nil
 	if err == nil {
 		err = r.rows.Remove()
 	}
-	if err = errors.Join(err, r.removeIncomingFiles()); err == nil && r.keepsBase() {
-		return r.config.Extents.KeepShardAsBase(r.id)
+	if err = errors.Join(err, r.removeIncomingFiles()); err == nil && keepsBase {
+		return nil
 	}
 	return errors.Join(err, r.removeShardDirectory(), r.config.Extents.RemoveShard(r.id))
 }

@@ -2,14 +2,67 @@ package filestore
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"strconv"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/storage/durable"
 )
 
+// baseMarkerName is an empty file in the directory of a shard that may have unverified bases.
+const baseMarkerName = "base"
+
+func (s *Store) getBaseMarkerPath(shard model.ShardID) string {
+	return filepath.Join(s.getShardDirectory(shard), baseMarkerName)
+}
+
 // KeepShardAsBase hides the shard's extents until a Pull has verified each, which then copies only its damaged chunks.
+// A restart before the last of them is verified hides them all again.
 func (s *Store) KeepShardAsBase(shard model.ShardID) error {
+	s.baseMutex.Lock()
+	defer s.baseMutex.Unlock()
+	if hasFiles, err := s.hideBases(shard); err != nil || !hasFiles {
+		return err
+	}
+	return durable.WriteFile(s.getBaseMarkerPath(shard), nil)
+}
+
+// hideMarkedBases runs before the store is used.
+func (s *Store) hideMarkedBases() error {
+	entries, err := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		shard, parseErr := strconv.ParseUint(entry.Name(), 10, 32)
+		if _, statErr := os.Lstat(s.getBaseMarkerPath(model.ShardID(shard))); parseErr == nil && statErr == nil {
+			_, hideErr := s.hideBases(model.ShardID(shard))
+			err = errors.Join(err, hideErr)
+		}
+	}
+	return err
+}
+
+// removeBaseMarkers removes the marker of each shard whose bases are all verified or removed.
+func (s *Store) removeBaseMarkers() {
+	s.baseMutex.Lock()
+	defer s.baseMutex.Unlock()
+	finished := maps.Clone(s.baseShards)
+	s.mutex.Lock()
+	for id := range s.unreliable {
+		delete(finished, id.UploadID().Shard)
+	}
+	s.mutex.Unlock()
+	for shard := range finished {
+		_ = os.Remove(s.getBaseMarkerPath(shard)) // A marker that remains only repeats the verification after a restart.
+		delete(s.baseShards, shard)
+	}
+}
+
+func (s *Store) hideBases(shard model.ShardID) (hasFiles bool, err error) {
+	s.baseShards[shard] = true
 	ids, err := s.listFiles(shard)
 	s.closeFiles(func(id model.ExtentID, _ *chunkfile.File) bool { return id.UploadID().Shard == shard })
 	s.mutex.Lock()
@@ -19,7 +72,7 @@ func (s *Store) KeepShardAsBase(shard model.ShardID) error {
 			s.unreliable[id] = unverifiedBase
 		}
 	}
-	return err
+	return len(ids) > 0, err
 }
 
 // adoptBase makes the base of id an extent again if it has size bytes and is intact or repairable.

@@ -9,7 +9,6 @@ import (
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/filetest"
-	"gitfleet/internal/support/knownbug"
 )
 
 func TestKeepShardAsBase_hidesAFileUntilAPullHasVerifiedIt(t *testing.T) {
@@ -48,10 +47,18 @@ func TestKeepShardAsBase_hidesAFileAfterARestart(t *testing.T) {
 	stores := startStores(t)
 	replicateContent(t, testContent, stores...)
 	require.NoError(t, stores[0].KeepShardAsBase(1))
-	restarted, err := Open(stores[0].directory, new(transporttest.Cluster).StartNetwork(t, 1), new(transporttest.Cluster))
-	require.NoError(t, err)
-	defer restarted.Close()
-	knownbug.ExpectFailure(t, "a restart makes the unverified packs of a base count as copies", func(t require.TestingT) {
-		require.False(t, restarted.Has(testID))
-	})
+	reopenStore := func() *Store {
+		store, err := Open(stores[0].directory, new(transporttest.Cluster).StartNetwork(t, 1), new(transporttest.Cluster))
+		require.NoError(t, err)
+		t.Cleanup(store.Close)
+		return store
+	}
+	stores[0].removeBaseMarkers()
+	restarted := reopenStore()
+	require.False(t, restarted.Has(testID))
+
+	require.NoError(t, restarted.Pull(t.Context(), testID, testExtent), "an intact base needs no other node")
+	require.True(t, restarted.Has(testID))
+	restarted.removeBaseMarkers()
+	require.True(t, reopenStore().Has(testID))
 }

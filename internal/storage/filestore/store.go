@@ -59,6 +59,9 @@ type Store struct {
 	namespace sync.RWMutex
 	// durableShards has a key for each shard whose directory has been synced into its parent.
 	durableShards sync.Map
+	// baseMutex guards baseShards, the shards that may have a base marker. It is acquired before mutex.
+	baseMutex  sync.Mutex
+	baseShards map[model.ShardID]bool
 
 	mutex     sync.Mutex
 	files     map[model.ExtentID]*chunkfile.File
@@ -87,12 +90,16 @@ func Open(directory string, network *transport.Network, nodes model.Directory) (
 		transferStarted:  make(chan struct{}),
 		retired:          map[model.ExtentID]time.Time{},
 		unreliable:       map[model.ExtentID]unreliableReason{},
+		baseShards:       map[model.ShardID]bool{},
 		repairing:        map[model.ExtentID]bool{},
 		unverified:       map[model.ExtentID]int64{},
 		unverifiedSignal: wait.NewSignal(),
 		verifyLimiter:    rate.NewLimiter(verifyBytesPerSecond, chunkfile.ChunkBytes),
 	}
 	if err := s.recoverDirectory(directory); err != nil {
+		return nil, err
+	}
+	if err := s.hideMarkedBases(); err != nil {
 		return nil, err
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())

@@ -53,6 +53,7 @@ func (s *Store) cancelRetirement(id model.ExtentID) {
 func (s *Store) runSweeps() {
 	for wait.Sleep(s.lifetime, sweepInterval) {
 		s.sweep(time.Now())
+		s.removeBaseMarkers()
 	}
 }
 
