@@ -153,6 +153,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Bottlenecks on separate machines](measurements/real-machines.md)
 - [Release 0b2bdf3 on separate machines](measurements/scale-0b2bdf3.md)
 - [The tail and the idle cost on 250 machines](measurements/scale-250-machines.md)
+- [Slow nodes and refusals under faults](measurements/slow-node-faults.md)
 - [The soak of release 0b2bdf3](measurements/soak-0b2bdf3.md)
 - [Keeping resource use level](measurements/soak.md)
 - [Results of long test runs](measurements/test-results.md)
