@@ -151,6 +151,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Runs behind the current figures](measurements/measurements.md)
 - [The tail of the mixed scenario](measurements/mixed-scenario.md)
 - [Bottlenecks on separate machines](measurements/real-machines.md)
+- [Comparisons between releases](measurements/release-comparisons.md)
 - [Release 0b2bdf3 on separate machines](measurements/scale-0b2bdf3.md)
 - [The tail and the idle cost on 250 machines](measurements/scale-250-machines.md)
 - [Slow nodes and refusals under faults](measurements/slow-node-faults.md)
