@@ -111,13 +111,14 @@ func TestProxies_hideTheLossOfANode(t *testing.T) {
 	permanent, checkedCount := h.load.ListPermanentNames(), 0
 	for _, operation := range h.load.ListOperations() {
 		isProxied := slices.Contains(h.listURLs(), operation.URL)
-		isGitPush := operation.Kind == history.Push && !strings.Contains(operation.Error, `{"error":`) // A REST commit is recorded as a push too.
-		if isProxied && (operation.Kind == history.Read || isGitPush && slices.Contains(permanent, operation.Name)) {
+		// The proxy cannot resolve an interrupted REST commit, and says so.
+		isCheckedPush := operation.Kind == history.Push && (!operation.IsRESTCommit || !strings.Contains(operation.Error, `"outcome_unknown"`))
+		if isProxied && (operation.Kind == history.Read || isCheckedPush && slices.Contains(permanent, operation.Name)) {
 			assert.NotContains(t, []history.Outcome{history.Failed, history.Unknown}, operation.Outcome, "%s", operation)
 			checkedCount++
 		}
 	}
-	h.logf("checked the success of %d Git commands", checkedCount)
+	h.logf("checked the success of %d operations", checkedCount)
 	require.NotZero(t, checkedCount)
 
 	h.killProxies()

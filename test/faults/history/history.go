@@ -138,6 +138,8 @@ type Operation struct {
 	Error    string         `json:",omitempty"`
 	// Versions has the sequence number of each repository of Names, by id, at the Start of a Rollback.
 	Versions map[string]uint64 `json:",omitempty"`
+	// IsRESTCommit is set for a Push that was made through REST.
+	IsRESTCommit bool `json:",omitempty"`
 	// IsReportWithheld is set if the workload dropped the response of the node at URL on purpose.
 	IsReportWithheld bool `json:",omitempty"`
 	// Defect describes a response that is wrong in any state, such as an incomplete pack.

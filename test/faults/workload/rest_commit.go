@@ -33,12 +33,13 @@ func (s *session) commitOverREST() {
 		return defect, err
 	}
 
-	push := history.Operation{Kind: history.Push, Name: target.name, Repo: target.id, Updates: updates, Start: s.getTime()}
+	push := history.Operation{Kind: history.Push, Name: target.name, Repo: target.id, Updates: updates, Start: s.getTime(), IsRESTCommit: true}
 	var err error
 	wasUnanswered := false
 	push.Outcome = s.repeatUntilAnswered(func() *history.Operation {
 		endpoint := s.pickEndpoint()
 		attempt := s.beginOperation(history.Push, target, endpoint)
+		attempt.IsRESTCommit = true
 		if push.Defect, err = send(endpoint); !wasUnanswered {
 			push.URL = endpoint.URL // An unknown outcome belongs to the first node that did not answer.
 		}
