@@ -22,6 +22,16 @@ had 48 shards in both clusters, whereas abfd680 has 8,192 here. How much of the 
 Through proxies the ratio is 2.47, and 2.34 in the worst round. With [5,000 sessions and windows of 14 s](../design/proxy.md#with-caches-at-saturation), an operation took 445 to 529 µs.
 Forks are the open problem there: their p99 is 3 to 15 times that of pushes, against under 2 without proxies. All forks go to the owners of four baselines, but these runs were not profiled.
 
+## a855d59 with one busy repository
+
+[Performance](../../docs/performance.md#one-busy-repository) has each run. Two questions were open.
+
+- **Does the larger queue end the [refusals of 5,000 writers](../design/batch-packs.md#results)?** None of 1.5 million pushes was refused in three windows of 60 s, nor any in their warm-up. The busiest node used 12.1 to 13.7 of the servers' 15.1 to 16.7 cores.
+- **Does the [race queue](../design/race-queue.md) lower the rate of an idle cluster?** With 64 writers it raises it from 125 to 172 winners/s. The servers then use under one core, so the limit is one
+  writer's cycle of 5.8 ms, of which the push is 2.5. The 142 to 288 winners/s below had the default of 16 writers, and that case was not measured again.
+
+The host withheld 17, 11 and 2 vCPU seconds from the runs of e6fe616, which could not run `--own-tokens` because it has no `push_refs`.
+
 ## 2dbc076 and 38fd88e against 06eae7c
 
 06eae7c alternated three times with each of two later commits, on a guest with 32 AMD EPYC vCPUs that ran nothing else. No answer was wrong.
