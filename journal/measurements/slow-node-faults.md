@@ -29,3 +29,5 @@ That node became unready for 10, 19 and 38 s in turn, and its peers stayed ready
   In one of four runs at 17%, the status then named no placement leader for over 12 s and listed a healthy node as down. That run's logs were not kept, so the cause is
   unconfirmed: probably the slow placement leader missed that node's reports.
 - A node that kept 6% of its time was demoted in every shard. When a second node was killed, the shards waited for it, as after any overlapping failures.
+
+`TestProxies_hideTheLossOfANode` now exempts only a REST commit with `outcome_unknown`. It passed 12 runs beside other load.
