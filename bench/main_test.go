@@ -200,3 +200,16 @@ func TestSession_forksAndKeepsExistingParents(t *testing.T) {
 		require.Contains(t, output, "whole run: 0 wrong answers")
 	}
 }
+
+func TestRebalance_waitsForTheLiveNodes(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	t.Setenv(tokenVariable, cluster.AdminToken)
+	// Nothing listens at the second URL, which the health checks exclude.
+	urls := cluster.Nodes[0].URL + ",http://127.0.0.1:" + strconv.Itoa(testcluster.ReservePorts(t))
+	output, err := runBench(t, "rebalance", "--urls", urls, "--check-readiness", "--interval=100ms")
+	require.NoError(t, err, output)
+	require.Regexp(t, `3 of 3 nodes live; leaderships \d+/\d+/\d+; .*\nbalanced\n$`, output)
+	require.NotContains(t, output, "refused")
+	_, err = runBench(t, "rebalance", "--urls", urls, "--live-nodes=4", "--duration=100ms")
+	require.ErrorContains(t, err, "did not have 4 live nodes")
+}

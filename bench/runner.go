@@ -36,7 +36,7 @@ type runner struct {
 	printsTimeline  bool
 	proxies         deployment.ProxyConfig
 
-	isPostQuantum, poolsConnections bool
+	isPostQuantum, poolsConnections, checksReadiness bool
 }
 
 const tokenVariable = "GITFLEET_TOKEN"
@@ -62,6 +62,7 @@ func newScenarioCommand(name, summary string, s scenario.Scenario, addScenarioFl
 	flags.DurationVar(&r.timeout, "timeout", 2*time.Minute, "timeout of one operation")
 	flags.BoolVar(&r.isPostQuantum, "post-quantum", false, "negotiate X25519MLKEM768 instead of X25519")
 	flags.BoolVar(&r.poolsConnections, "pool-connections", false, "reuse connections between operations, as a proxy does")
+	flags.BoolVar(&r.checksReadiness, "check-readiness", false, "avoid unready nodes, as a load balancer does")
 	flags.Uint64Var(&r.seed, "seed", 0, "seed of all content (default: random)")
 	flags.Int64Var(&r.startAt, "start-at", 0, "Unix time at which load starts, for runs from several machines")
 	flags.IntVar(&r.echoPort, "echo-port", 0, "also time eight bare round trips to the echo command on this port of the nodes' machines")
@@ -123,6 +124,9 @@ func (r *runner) runTarget(ctx context.Context, t target) error {
 		if r.poolsConnections {
 			node.Endpoint.PoolConnections()
 		}
+	}
+	if r.checksReadiness {
+		defer t.deployment.StartHealthChecks(ctx)()
 	}
 	run := scenario.Run{
 		Deployment: t.deployment, Recorder: report.NewRecorder(r.name, t.name), Seed: r.seed,

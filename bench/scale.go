@@ -15,12 +15,18 @@ import (
 func listScaleCommands() []*cobra.Command {
 	controlPlane := scenario.ControlPlane{RepositoryCount: 50}
 	var recovery scenario.Recovery
+	var rebalance scenario.Rebalance
 	return []*cobra.Command{
 		newScenarioCommand("control-plane", "Listings, revocations and the cluster's status", &controlPlane, func(flags *pflag.FlagSet) {
 			addCountFlag(flags, &controlPlane.RepeatCount, "requests", 10, "requests of each kind")
 		}),
 		newScenarioCommand("recovery", "The time from --start-at until every node and shard serves", &recovery, func(flags *pflag.FlagSet) {
 			flags.DurationVar(&recovery.Timeout, "duration", 2*time.Minute, "how long to wait")
+		}),
+		newScenarioCommand("rebalance", "The cluster's status from --start-at until it is balanced", &rebalance, func(flags *pflag.FlagSet) {
+			addCountFlag(flags, &rebalance.LiveNodeCount, "live-nodes", 3, "live nodes to wait for")
+			flags.DurationVar(&rebalance.Timeout, "duration", 10*time.Minute, "how long to wait")
+			flags.DurationVar(&rebalance.Interval, "interval", 5*time.Second, "time between status requests")
 		}),
 		newRepairCommand(),
 		newEchoCommand(),

@@ -21,7 +21,6 @@ func newSlowNodeCommand() *cobra.Command {
 		flags.Float64Var(&s.LoadFraction, "load", 0.6, "rate as a fraction of saturation")
 		addCountFlag(flags, &s.SlowCount, "slow-nodes", 1, "nodes that become slow")
 		flags.Float64Var(&s.Speed, "speed", 0.4, "fraction of its CPUs that a slow node keeps; below 1 it needs CAP_SYS_NICE")
-		flags.BoolVar(&s.ChecksReadiness, "check-readiness", false, "avoid unready nodes, as a load balancer does")
 		flags.DurationVar(&s.HealthyDuration, "healthy-duration", 10*time.Second, "length of the first phase, and of the closed loop")
 		flags.DurationVar(&s.OnsetDuration, "onset-duration", 5*time.Second, "time between the slowdown and the slow phase")
 		flags.DurationVar(&s.RecoveryDuration, "recovery-duration", 30*time.Second, "length of the last phase, at full speed")

@@ -44,6 +44,7 @@ type Node struct {
 
 	// excludedUntil is in Unix nanoseconds.
 	excludedUntil atomic.Int64
+	isUnready     atomic.Bool
 	// environment is set by Kill.
 	environment []string
 }
@@ -98,10 +99,9 @@ func (d *Deployment) Resolve(timeout time.Duration, roots *x509.CertPool) (err e
 
 // PickNode returns a random node. Like a load balancer, it avoids excluded nodes if it can.
 func (d *Deployment) PickNode() *Node {
-	const maxDraws = 16
-	now := time.Now().UnixNano()
+	maxDraws, now := 8*len(d.Nodes), time.Now().UnixNano()
 	for draw := 1; ; draw++ {
-		if node := d.Nodes[rand.IntN(len(d.Nodes))]; node.excludedUntil.Load() < now || draw == maxDraws {
+		if node := d.Nodes[rand.IntN(len(d.Nodes))]; node.excludedUntil.Load() < now && !node.isUnready.Load() || draw == maxDraws {
 			return node
 		}
 	}

@@ -25,8 +25,6 @@ type SlowNode struct {
 	SlowCount    int
 	// Speed is the fraction of its CPUs that a slow node keeps.
 	Speed float64
-	// ChecksReadiness makes the clients avoid unready nodes, as a load balancer does.
-	ChecksReadiness bool
 	// The slow phase lasts Duration, and follows the healthy one and the onset.
 	HealthyDuration, OnsetDuration, RecoveryDuration time.Duration
 
@@ -92,11 +90,6 @@ func (s *SlowNode) measurePhases(ctx context.Context, run *Run, load Load, step 
 	var tasks errgroup.Group
 	tasks.Go(func() error { return s.withholdCPUs(ctx, slowNodes, phases[0].end, phases[2].end) })
 	tasks.Go(func() error { return readPhaseCounters(ctx, run.Deployment, start, phases) })
-	if s.ChecksReadiness {
-		for _, node := range run.Deployment.Nodes {
-			run.Background = append(run.Background, node.ExcludeWhileUnready)
-		}
-	}
 	load.Duration = end.Sub(start)
 	err := errors.Join(run.applyLoad(ctx, load, step), tasks.Wait())
 	run.observeRequest = nil
