@@ -144,6 +144,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Review of the changes to the fault tests since 5c1499f](measurements/fault-test-review.md)
 - [The cost of the fleet scenario](measurements/fleet-scenario.md)
 - [Where the time goes in the main job at full size](measurements/full-size-main-job.md)
+- [Growing a default cluster from three machines](measurements/growth-on-machines.md)
 - [The cost of one catalog record for each Git landing](measurements/landing-records.md)
 - [The cost of the main job](measurements/main-job.md)
 - [The cost of many live sessions](measurements/many-sessions.md)
