@@ -1,18 +1,36 @@
-# A rejoined node is banned when both copies of its recovery records are damaged
+# A rejoined node was banned when its placement directory was damaged
 
-**Open, and without an expected-failure test.** It failed this run at 3d73a6a, in its 39th fault, before the history was checked:
+This run failed at 3d73a6a, in its 39th fault:
 
 ```sh
 go test ./test/faults -v -timeout 25m -run 'TestPromisesHoldUnderFaults$' -seed 4201 -faults 50 -rate 250
 ```
 
-`force-recover` had given up n1, which then rejoined on an empty directory. Later, `corrupt-placement` damaged its three map files. At its next start, `placement/recoveries` and
-`placement/checkpoint` failed their checksums. The node then looked like the disk that the recovery had banned, and stayed unready.
+`force-recover` had given up n1, which then rejoined on an empty directory. Later, `corrupt-placement` damaged its three map files.
+The node then looked like the disk that the recovery had banned, and stayed unready.
 
-Refusing is safe, since the node changes no file. But one faulty disk now needs an operator, which the promises exclude. The records are the only proof that a disk is newer than
-the ban. A fix needs a proof outside that directory, such as the id of the admitted disk in the placement map, or the epochs in the node's log. Neither has been tried.
+## Cause and fix
 
-## The run without that fault
+The recovery records are the only proof that a disk is newer than a ban, and both copies were in `placement`. Everything else in
+that directory can be fetched from a peer, so nothing protected it as a whole. The second copy is now `recoveries`, beside `format.json`.
+The loss of any one directory or file leaves a copy, and the next save restores the other.
+`TestDirectory_keepsItsRecoveriesWithoutThePlacementDirectory` failed before.
 
-The same seed with `-faults 38` ran at 3ee3598, beside CI, to check the history. The checker reported no violation in 241,991 operations, but **the run failed** for another reason.
-During `no-workers`, one push through a healthy node got "this push may have arrived twice" instead of an answer. That fault had passed in the first run. The cause was not investigated.
+| Option | Verdict |
+| --- | --- |
+| The peers store the id of each admitted disk | The id is another file on that disk, so it needs the same two copies, and the map needs a leader to record it |
+| Infer the age of the disk from the epochs in its log | A ban need not reopen a shard, so it may leave no epoch |
+| Store only the ids of the records, as names of empty files | Until a peer has sent the records, the node's handshake would match that of the banned disks |
+
+If both copies are lost at once, the node still refuses to serve, as it does with a damaged `format.json`.
+
+## The unknown outcome during `no-workers`
+
+The same seed with `-faults 38` failed because a probe through a healthy node got "this push may have arrived twice".
+Probes push an existing commit to one ref with the repository's token, so two of them can be equal byte for byte. The loser's outcome is
+[unknown by design](../../docs/guarantees.md#not-promised), and a stalled owner widens the window from milliseconds to seconds.
+
+The harness excuses that answer, and the checker demands an earlier probe of the same commit as its cause. Both recognized it by a message that
+2635f039e had reworded. So the harness reported a permitted answer, and the checker had examined none since then.
+Both now use the current message. `TestOperation_IsRepeatedProbe_matchesTheErrorOfANode` takes it from a running node, and fails with the old text.
+The history of the failed run was not kept, so its second probe is inferred. The checker would now report its absence.

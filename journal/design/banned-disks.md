@@ -78,7 +78,7 @@ Six nodes, 96 forks with a parent each, and 24 leaderless shards for 45 s: of th
 - Records are never removed. One has 9 bytes for each node, and a command adds about two.
 - An owner remembers checked layers in memory. In a shard that has ever been recovered, the first push to a fork after a restart asks that shard's leader, and [after 4 s its replicas](../bugs/recovered-shard-blocks-forks.md).
 - A node that was removed without `--accept-data-loss` is admitted and not awaited, because its disk may have the only copy of a pack.
-- No peer can replace the records of a node that joined after a recovery, so it stores them twice. If both files are damaged, it is banned until its disk is emptied.
+- No peer can replace the records of a node that joined after a recovery, so it stores them in [two directories](../bugs/ban-after-damaged-records.md). If both files are damaged, it is banned until its disk is emptied.
 
 ## Wrong guesses
 

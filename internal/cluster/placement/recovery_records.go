@@ -94,7 +94,10 @@ func newRecoveryView(records recoveryRecords) *recoveryView {
 func (d *Directory) getRecoveries() *recoveryView { return d.recoveries.Load() }
 
 // getRecoveriesPath names a second copy of the records. No peer can replace them: without them the disk may be banned.
-func (d *Directory) getRecoveriesPath() string { return filepath.Join(d.rootDirectory, "recoveries") }
+// The copy is beside format.json, because everything else in rootDirectory is replaceable and may be lost at once.
+func (d *Directory) getRecoveriesPath() string {
+	return filepath.Join(filepath.Dir(d.rootDirectory), "recoveries")
+}
 
 // loadRecoveries merges the records of the cached map with the second copy. If those differ, saveMap writes both again.
 func (d *Directory) loadRecoveries(cached recoveryRecords) error {

@@ -87,6 +87,15 @@ func TestService_AdoptRecoveries_stopsOnlyForANodeThatItHasNotBanned(t *testing.
 	require.Equal(t, model.ClusterVersion5, reopened.GetClusterVersion())
 }
 
+func TestDirectory_keepsItsRecoveriesWithoutThePlacementDirectory(t *testing.T) {
+	path := t.TempDir()
+	d := openTestDirectory(t, path, 1)
+	d.addRecoveries(recoveryRecords{{ID: "first"}})
+	require.NoError(t, d.saveMap())
+	require.NoError(t, os.RemoveAll(d.rootDirectory))
+	require.Equal(t, []string{"first"}, openTestDirectory(t, path, 1).getRecoveries().ids)
+}
+
 func TestDirectory_keepsItsRecoveriesIfEitherFileIsDamaged(t *testing.T) {
 	path := t.TempDir()
 	d := openTestDirectory(t, path, 1)
