@@ -84,7 +84,7 @@ var (
 	tokenDeletion  = operation{Kind: history.Delete, Outcome: history.OK, Name: "base", Repo: "base"}
 	restoration    = operation{Kind: history.Restore, Outcome: history.OK, Name: "base", Repo: "base"}
 	recreation     = operation{Kind: history.Create, Outcome: history.OK, Name: "base", Repo: "second", Key: "second", TTL: 5 * time.Second}
-	repeatedProbe  = operation{Kind: history.Probe, Outcome: history.Unknown, Name: "base", Repo: "base", Commit: "a", Error: "this exact ref update was made recently"}
+	repeatedProbe  = operation{Kind: history.Probe, Outcome: history.Unknown, Name: "base", Repo: "base", Commit: "a", Error: "this push may have arrived twice"}
 	failedLookup   = operation{Kind: history.Lookup, Outcome: history.NotFound, Name: "base"}
 	revocation     = operation{Kind: history.Revoke, Outcome: history.OK, TokenID: "token"}
 	rollback       = operation{Kind: history.Rollback, Outcome: history.OK, Names: []string{"base"}, Versions: map[string]uint64{"base": 1}}

@@ -159,7 +159,7 @@ func (o *Operation) IsRepeatedProbe() bool { return o.Kind == Probe && o.IsPossi
 
 // IsPossibleCopy reports whether the owner took the request for a resent push.
 func (o *Operation) IsPossibleCopy() bool {
-	return strings.Contains(o.Error, "this exact ref update was made recently")
+	return strings.Contains(o.Error, "this push may have arrived twice")
 }
 
 // IsTransient reports whether the response says nothing about the state of the cluster.
