@@ -175,7 +175,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [One wrong response of a bucket made `backup delete` destroy kept backups](bugs/backup-deletion-evidence.md)
 - [A page of a backup's listing exceeded the frame limit](bugs/backup-page-exceeds-frame.md)
 - [Retention kept only damaged backups](bugs/backup-retention-of-damaged-data.md)
-- [A rejoined node is banned when both copies of its recovery records are damaged](bugs/ban-after-damaged-records.md)
+- [A rejoined node was banned when its placement directory was damaged](bugs/ban-after-damaged-records.md)
 - [The batch example deleted a fork whose patch it had not collected](bugs/batch-example-broken-body.md)
 - [Large pushes to forks stopped the small pushes of their busy parent](bugs/batches-behind-large-pushes.md)
 - [A blank or repeated input lifted a limit](bugs/blank-input.md)
