@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,9 @@ import (
 
 // maxSetupClients limits the concurrency of unmeasured work, which an open loop's client count would overload.
 const maxSetupClients = 128
+
+// laterWarmup lets the nodes adapt to the rate of a further window.
+const laterWarmup = 2 * time.Second
 
 // Session is the main job: agents that each fork a baseline, clone it, push and fetch small
 // commits, and delete it. A finished session is replaced by a new one.
@@ -36,6 +40,8 @@ type Session struct {
 	BatchSetup bool
 	// SeparateOwner names a node whose repositories are reported apart from the others, or is empty.
 	SeparateOwner string
+	// LaterRates adds a window on the same sessions for each value of Load.Rate.
+	LaterRates []float64
 }
 
 // sessionSlot holds successive sessions of the same popularity.
@@ -58,7 +64,16 @@ type sessionRun struct {
 // Execute implements Scenario.
 func (s *Session) Execute(ctx context.Context, run *Run) error {
 	return s.runSessions(ctx, run, func(sessions *sessionRun, load Load) error {
-		return run.applyLoad(ctx, load, func(_ int, start time.Time) error { return sessions.runStep(run, start) })
+		step := func(_ int, start time.Time) error { return sessions.runStep(run, start) }
+		err := run.applyLoad(ctx, load, step)
+		for _, load.Rate = range s.LaterRates {
+			if err == nil {
+				run.startNextReport(fmt.Sprintf("at --rate %g", load.Rate))
+				load.Warmup = min(load.Warmup, laterWarmup)
+				err = run.applyLoad(ctx, load, step)
+			}
+		}
+		return err
 	})
 }
 

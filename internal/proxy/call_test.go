@@ -195,3 +195,17 @@ func TestCall_waitToRetry_restartsTheTimeoutOfALargeTransfer(t *testing.T) {
 		require.Equal(t, hasSlot, c.waitToRetry(interrupted))
 	}
 }
+
+func TestServeREST_routesACreationToTheOwnerOfItsResult(t *testing.T) {
+	for _, test := range []struct{ path, body, expectedName string }{
+		{"/v1/repos/team/base/forks", `{"name": "team/fork"}`, "team/fork"},
+		{"/v1/repos", `{"name": "team/new"}`, "team/new"},
+		{"/v1/repos/team/base/forks", `{"name": 1`, "team/base"},
+		{"/v1/repos/team/base/commits", `{"name": "team/fork"}`, "team/base"},
+	} {
+		_, _, shards := runScript(t, test.path, test.body, []int{http.StatusOK}, func(exchange *tunnel.Exchange, _ *http.Request) string {
+			return fmt.Sprint(exchange.Head.Shard)
+		})
+		require.Equal(t, []string{fmt.Sprint(model.FindShard(test.expectedName, tunneltest.ShardCount))}, shards, "POST %s with %s", test.path, test.body)
+	}
+}

@@ -1,7 +1,9 @@
 package proxy
 
 import (
+	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/netip"
@@ -23,6 +25,7 @@ func (p *proxy) serveREST(writer http.ResponseWriter, request *http.Request) {
 	if err := c.receiveBody(); err != nil {
 		c.sendError(err)
 	} else if request.Method != http.MethodGet && request.Method != http.MethodHead {
+		c.name = cmp.Or(findCreatedName(request, c.body.memory), c.name)
 		c.forwardWrite()
 	} else if c.obtainResponse() {
 		c.sendResponse()
@@ -38,6 +41,20 @@ func findRepositoryName(path string) string {
 	}
 	name, _, _ := strings.Cut(rest, "/")
 	return namespace + "/" + strings.TrimSuffix(name, ".git")
+}
+
+// findCreatedName returns the repository that request creates or forks into, or an empty string. Its owner does most of
+// the work, and the owner of a parent would receive the forks of all proxies.
+func findCreatedName(request *http.Request, body []byte) string {
+	path := strings.TrimRight(request.URL.Path, "/")
+	if request.Method != http.MethodPost || path != "/v1/repos" && !strings.HasSuffix(path, "/forks") {
+		return ""
+	}
+	var input struct {
+		Name string `json:"name"`
+	}
+	_ = json.Unmarshal(body, &input) // The node reports an invalid body.
+	return input.Name
 }
 
 // forwardWrite relies on the Idempotency-Key, under which the cluster records a success. A failure is not

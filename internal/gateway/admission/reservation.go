@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"gitfleet/internal/limiter"
@@ -45,6 +46,10 @@ func (c *Controller) NewReservation(ctx context.Context, name string) Reservatio
 	conn.SetBusy(true)
 	return Reservation{controller: c, key: scheduler.NewKey(name), conn: conn}
 }
+
+// UseOwnAccount precedes the first Enter, and gives the request the share of a new repository in its namespace.
+// While others wait, an account holds about one slot. That would limit its rate to one request for each latency.
+func (t *Reservation) UseOwnAccount() { t.key.Repository = rand.Uint64() }
 
 // ChargeRepository precedes the first Enter of a request for a repository. It waits if the
 // repository's clients send requests without a pause. callCount is the number of calls that the request makes to owners.

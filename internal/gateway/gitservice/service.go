@@ -142,7 +142,9 @@ func (c *Call) Admit(ctx context.Context, load Load) (err error) {
 	if err != nil {
 		return err
 	}
-	c.Reservation = c.Admission.NewReservation(ctx, key)
+	if c.Reservation = c.Admission.NewReservation(ctx, key); class.hasOwnSlotAccount {
+		c.Reservation.UseOwnAccount()
+	}
 	switch {
 	case class.queue == noQueue:
 		return nil

@@ -23,6 +23,8 @@ type WorkClass struct {
 	callCount int
 	// isShared charges the account of its endpoint, even if it names a repository.
 	isShared bool
+	// hasOwnSlotAccount lets its requests take slots side by side, like those of different repositories.
+	hasOwnSlotAccount bool
 	// isAuxiliary is shardapi.Target.IsAuxiliary.
 	isAuxiliary bool
 	// servesLastNode accepts a token without the confirmation of other nodes, which the last survivor cannot get.
@@ -42,7 +44,7 @@ var (
 	FetchWork     = &WorkClass{Operation: "fetch", queue: continuationQueue, callCount: 1}
 	PushWork      = &WorkClass{Operation: "push", queue: continuationQueue, callCount: 1}
 
-	ForkWork     = &WorkClass{Operation: "fork", queue: initialQueue, isShared: true}
+	ForkWork     = &WorkClass{Operation: "fork", queue: initialQueue, isShared: true, hasOwnSlotAccount: true}
 	CatalogWork  = &WorkClass{Operation: "catalog", queue: initialQueue, callCount: 1}
 	DeletionWork = &WorkClass{Operation: "catalog", queue: initialQueue, callCount: CreationEntryCount}
 	ListingWork  = &WorkClass{Operation: "catalog", queue: contentQueue, callCount: 1}

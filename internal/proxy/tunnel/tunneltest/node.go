@@ -16,6 +16,9 @@ import (
 	"gitfleet/internal/support/connlimit"
 )
 
+// ShardCount is that of the cluster of a Node.
+const ShardCount = 64
+
 // RecoveryID is the only forced recovery of a Node.
 const RecoveryID = "known"
 
@@ -28,7 +31,7 @@ func (Node) GetRecoveryID() string                                            { 
 func (Node) HasRecovery(id string) bool                                       { return id == RecoveryID }
 
 func (Node) GetStatus() *tunnel.NodeStatus {
-	return &tunnel.NodeStatus{ClusterID: "test", ShardCount: 1, IsReady: true}
+	return &tunnel.NodeStatus{ClusterID: "test", ShardCount: ShardCount, IsReady: true}
 }
 
 // Start serves n on a loopback port until t ends.
