@@ -1,5 +1,10 @@
 package api
 
+import "time"
+
+// MaxRepairDeferral bounds the duration of a maintenance, and the grace period of a lost zone.
+const MaxRepairDeferral = 7 * 24 * time.Hour
+
 // The states of a node.
 const (
 	// NodeLive is a running node that may receive replicas.
@@ -8,7 +13,7 @@ const (
 	NodeDraining = "draining"
 	// NodeDrained is a draining node that holds no replica and can be removed.
 	NodeDrained = "drained"
-	// NodeDown is an unreachable node within the re-replication grace period.
+	// NodeDown is an unreachable node within the re-replication grace period, or whose repair is deferred.
 	NodeDown = "down"
 	// NodeDead is an unreachable node whose replicas are being replaced.
 	NodeDead = "dead"
@@ -58,6 +63,10 @@ type Node struct {
 	ReplicaCount int    `json:"replica_count"`
 	// SupportedVersion is the highest cluster version of the node's release, or 0 if it is unknown.
 	SupportedVersion int `json:"supported_version"`
+	// Maintenance is set until RepairDeferredUntil for a node that an operator has prepared for a planned stop.
+	Maintenance bool `json:"maintenance,omitempty"`
+	// RepairDeferredUntil is set during a maintenance, and for a node of a lost zone.
+	RepairDeferredUntil *time.Time `json:"repair_deferred_until,omitempty"`
 	// Fault says why a running node refuses requests. Its State is NodeDown or NodeDead.
 	Fault string `json:"fault,omitempty"`
 	// SecretFileError says why the node ignores the current content of its secret file.

@@ -539,6 +539,19 @@ paths:
         "202":
           description: The drain has started. It is complete when the state of the node is drained.
         default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/nodes/{node}/maintenance:
+    parameters:
+      - { $ref: "#/components/parameters/Node" }
+    post:
+      operationId: setMaintenance
+      summary: Move the leaderships off a node, and defer the repair of its replicas
+      parameters:
+        - { name: duration_seconds, in: query, required: true, description: "At most 604800. 0 ends the maintenance.", schema: { type: integer } }
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      responses:
+        "202":
+          description: The maintenance has begun or ended. The node can stop without a failover once its leader_count is 0.
+        default: { $ref: "#/components/responses/Error" }
   /v1/cluster/force-recover:
     post:
       operationId: forceRecover
@@ -1083,6 +1096,8 @@ components:
         leader_count: { type: integer }
         replica_count: { type: integer }
         supported_version: { type: integer, description: "The highest cluster version of the node's release, or 0 if it is unknown." }
+        maintenance: { type: boolean, description: Present during a maintenance. }
+        repair_deferred_until: { type: string, format: date-time, description: "Present during a maintenance, and for a node of a lost zone." }
         fault: { type: string, description: "Present if the node runs but refuses requests, because its disk or its workers make no progress. Its state is down or dead." }
         secret_file_error: { type: string, description: Present if the node ignores the current content of its secret file. }
     RecoveryResult:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"gitfleet/api"
 )
@@ -17,6 +18,16 @@ func (c *Client) GetCluster(ctx context.Context) (*api.Cluster, error) {
 // DrainNode starts to move every replica off node. It is complete when GetCluster reports api.NodeDrained.
 func (c *Client) DrainNode(ctx context.Context, node string) error {
 	return c.sendMutation(ctx, http.MethodPost, "/v1/cluster/nodes/"+escapeSegment(node)+"/drain", nil, nil)
+}
+
+// SetMaintenance moves the leaderships off node, and defers the repair of its replicas for duration, rounded up to seconds.
+// A duration of 0 ends that. The node can stop without a failover once GetCluster reports that it leads no shard.
+func (c *Client) SetMaintenance(ctx context.Context, node string, duration time.Duration) error {
+	if duration < 0 || duration > api.MaxRepairDeferral {
+		return fmt.Errorf("duration is %s, expected 0 to %s", duration, api.MaxRepairDeferral)
+	}
+	query := buildQuery("duration_seconds", fmt.Sprint(int64((duration+time.Second-1)/time.Second)))
+	return c.sendWithKey(ctx, &request{method: http.MethodPost, path: "/v1/cluster/nodes/" + escapeSegment(node) + "/maintenance", query: query}, nil, nil)
 }
 
 // RemoveNode removes a drained or dead node from the cluster. It is refused with a conflict if a shard

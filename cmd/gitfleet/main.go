@@ -30,7 +30,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newClusterCommand(), newNodeCommand(), newProxyCommand(), newInitCommand(), newAdminTokenCommand(), newSecretCommand())
 	root.AddCommand(newRepoCommand(), newRefCommand(), newTokenCommand(), newCredentialCommand(), newBackupCommand(), newSalvageCommand())
 	root.AddCommand(newWorkspaceCommand())
-	root.AddCommand(newStatusCommand(), newDrainCommand(), newRemoveCommand(), newForceRecoverCommand(), newRecreateShardCommand())
+	root.AddCommand(newStatusCommand(), newMaintenanceCommand(), newDrainCommand(), newRemoveCommand(), newForceRecoverCommand(), newRecreateShardCommand())
 	refuseRepeatedFlags(root)
 	return root
 }

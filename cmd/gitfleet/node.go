@@ -86,6 +86,7 @@ func (o *nodeOptions) newSharedFlags() *pflag.FlagSet {
 	flags.Var(newByteSize(&o.CacheBytes, 10<<30), "cache-bytes", "disk space of the chunk cache")
 	flags.Var(newByteSize(&o.CheckpointBytes, multiraft.DefaultCheckpointBytes), "checkpoint-bytes", "size of the Raft log that triggers checkpoints")
 	flags.DurationVar(&o.GracePeriod, "grace-period", 30*time.Second, "how long a node is down before its replicas are replaced")
+	flags.DurationVar(&o.ZoneGracePeriod, "zone-grace-period", 30*time.Minute, "replaces --grace-period when most nodes of a zone fail together")
 	flags.Var(newByteSize(&o.MaxRepositoryBytes, 100<<30), "max-repository-bytes", "limit on the own bytes of each repository that has no max_bytes")
 	flags.DurationVar(&o.IdleTimeout, "idle-timeout", 16*time.Minute, "how long a connection stays open between requests; exceed the load balancer's idle timeout")
 	flags.DurationVar(&o.SlowRequestThreshold, "slow-request-threshold", time.Second, "duration from which a request is logged with its stages")

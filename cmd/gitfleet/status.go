@@ -39,6 +39,11 @@ func printCluster(table io.Writer, cluster *api.Cluster) {
 		if node.Fault != "" {
 			fmt.Fprintf(table, "\n%s\n", node.Fault)
 		}
+		if node.Maintenance {
+			fmt.Fprintf(table, "%s is in maintenance until %s\n", node.ID, formatTime(node.RepairDeferredUntil))
+		} else if node.RepairDeferredUntil != nil {
+			fmt.Fprintf(table, "%s failed with its zone, and keeps its replicas until %s\n", node.ID, formatTime(node.RepairDeferredUntil))
+		}
 	}
 	if len(cluster.UnhealthyShards) > 0 {
 		fmt.Fprintln(table, "\nUNHEALTHY SHARD\tLEADER\tREPLICAS\tFULL REPLICAS")

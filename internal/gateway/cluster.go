@@ -3,7 +3,9 @@ package gateway
 import (
 	"net/http"
 	"strconv"
+	"time"
 
+	"gitfleet/api"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -18,6 +20,17 @@ func (s *Server) getCluster(c *call) error {
 
 func (s *Server) drainNode(c *call) error {
 	return s.changeCluster(c, http.StatusAccepted, func() error { return s.config.Cluster.DrainNode(c.ctx, c.request.PathValue("node")) })
+}
+
+func (s *Server) setMaintenance(c *call) error {
+	text, maxSeconds := c.query.Get("duration_seconds"), int(api.MaxRepairDeferral/time.Second)
+	seconds, err := strconv.Atoi(text)
+	if err != nil || seconds < 0 || seconds > maxSeconds {
+		return status.Errorf(status.Invalid, "duration_seconds is %.40q: expected an integer from 0 to %d", text, maxSeconds)
+	}
+	return s.changeCluster(c, http.StatusAccepted, func() error {
+		return s.config.Cluster.SetMaintenance(c.ctx, c.request.PathValue("node"), time.Duration(seconds)*time.Second)
+	})
 }
 
 // changeCluster runs operation once for the call's key, which is private to the node or shard in the path.

@@ -45,6 +45,7 @@ type Cluster interface {
 	GetStatus(ctx context.Context) (*api.Cluster, error)
 	RunOnce(ctx context.Context, idempotency *model.Idempotency, operation func() error) (isReplay bool, err error)
 	DrainNode(ctx context.Context, name string) error
+	SetMaintenance(ctx context.Context, name string, duration time.Duration) error
 	RemoveNode(ctx context.Context, name string) error
 	ForceRemoveNode(ctx context.Context, name string) error
 	ForceRecover(ctx context.Context, lostNames []string) error

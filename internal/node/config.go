@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"gitfleet/api"
 	"gitfleet/internal/gateway"
 	"gitfleet/internal/support/logqueue"
 )
@@ -46,7 +47,8 @@ type Config struct {
 	MaxMoves                               int
 	SlowRequestThreshold, IdleTimeout      time.Duration
 	UnreachableRetention                   time.Duration
-	GracePeriod, RestoreWindow             time.Duration
+	GracePeriod, ZoneGracePeriod           time.Duration
+	RestoreWindow                          time.Duration
 	ShutdownDelay, ShutdownTimeout         time.Duration
 }
 
@@ -64,6 +66,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--max-moves is %d, expected at least 1", c.MaxMoves)
 	case c.GracePeriod <= 0 || c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--grace-period (%s) and --shutdown-timeout (%s) must be positive", c.GracePeriod, c.ShutdownTimeout)
+	case c.ZoneGracePeriod < 0 || c.ZoneGracePeriod > api.MaxRepairDeferral:
+		return fmt.Errorf("--zone-grace-period is %s, expected 0 to %s", c.ZoneGracePeriod, api.MaxRepairDeferral)
 	case c.UnreachableRetention < 0:
 		return fmt.Errorf("--unreachable-retention (%s) must not be negative", c.UnreachableRetention)
 	case c.RestoreWindow < 0:

@@ -266,7 +266,7 @@ func (n *node) startReplication() (err error) {
 	n.placement = placement.Start(placement.Config{
 		Identity: n.identity, Seeds: n.config.Seeds, Directory: n.directory, Network: n.network, Host: n.host, Receiver: receiver,
 		Shards: n.replicas, Copies: n.owner, IsReachable: n.connectionProbe.HasPassed,
-		GracePeriod: n.config.GracePeriod, MaxMovesPerNode: n.config.MaxMoves, OnRejected: n.reportFailure,
+		GracePeriod: n.config.GracePeriod, ZoneGracePeriod: n.config.ZoneGracePeriod, MaxMovesPerNode: n.config.MaxMoves, OnRejected: n.reportFailure,
 	})
 	n.closers = append(n.closers, n.placement.Close)
 	return nil

@@ -43,6 +43,7 @@ var faults = map[string]func(*harness){
 	"pause-owner":         (*harness).pauseOwner,
 	"slow-node":           (*harness).slowDownNode,
 	"replace-node":        (*harness).replaceNode,
+	"maintenance":         (*harness).killDuringMaintenance,
 	"isolate-owner":       (*harness).isolateOwner,
 	"cut-off":             (*harness).cutOffNode,
 	"deposed-owner":       (*harness).resumeDeposedOwner,

@@ -86,7 +86,7 @@ func (s *Service) updateNode(name string, change func(*plan.Map, *plan.Node) err
 		if err := change(current, &node); err != nil {
 			return nil, err
 		}
-		slog.Info("operator changed a node", "peer", name, "draining", node.Draining, "removed", node.Removed)
+		slog.Info("operator changed a node", "peer", name, "draining", node.Draining, "removed", node.Removed, "maintenance", node.InMaintenance)
 		return current.NewUpdate([]plan.Node{node}, nil), nil
 	})
 }

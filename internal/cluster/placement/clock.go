@@ -17,8 +17,8 @@ func (d *Directory) OpenClock(network *transport.Network) *clock.Clock {
 	return d.clock
 }
 
-// readOverlapStart returns the time from which the overlap of a key counts, or the zero time if it is not known precisely.
-func (s *Service) readOverlapStart(term uint64) time.Time {
+// readPreciseTime returns the latest bound of the cluster's time, or the zero time if it is not known precisely.
+func (s *Service) readPreciseTime(term uint64) time.Time {
 	now, err := s.leader.termClock.ReadTime(context.Background(), s.Directory.clock, term)
 	if err != nil || !now.IsPrecise() {
 		return time.Time{}

@@ -33,10 +33,14 @@ type failureDetector struct {
 	startedAt   time.Time
 	gracePeriod time.Duration
 	downSince   map[model.NodeID]time.Time
+	// zoneGracePeriod replaces gracePeriod for the nodes of a lost zone, if it is longer.
+	zoneGracePeriod time.Duration
+	// clusterTimeAtStart is the cluster's time at startedAt, or zero until a precise reading.
+	clusterTimeAtStart time.Time
 }
 
 func newFailureDetector(term uint64, now time.Time, gracePeriod time.Duration) *failureDetector {
-	return &failureDetector{term, now, gracePeriod, map[model.NodeID]time.Time{}}
+	return &failureDetector{term: term, startedAt: now, gracePeriod: gracePeriod, downSince: map[model.NodeID]time.Time{}}
 }
 
 // listChangedNodes returns the records that differ from current, given the unexpired reports.
@@ -76,7 +80,7 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 		case node.Liveness != plan.Dead && (vote < 0 || now.Sub(d.startedAt) >= reportTimeout):
 			node.Liveness = d.recordFailure(node.ID, now)
 		}
-		if node != previous {
+		if d.updateDeferral(current, &node, previous.Liveness, now); node != previous {
 			changed = append(changed, node)
 		}
 	}

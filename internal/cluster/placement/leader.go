@@ -140,16 +140,22 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 	now := time.Now()
 	if s.leader.detector == nil || s.leader.detector.term != term {
 		s.leader.detector = newFailureDetector(term, now, s.GracePeriod)
+		s.leader.detector.zoneGracePeriod = s.ZoneGracePeriod
+	}
+	clusterTime := s.readPreciseTime(term)
+	if !clusterTime.IsZero() {
+		s.leader.detector.clusterTimeAtStart = clusterTime.Add(-time.Since(s.leader.detector.startedAt))
 	}
 	reportTimeout := getReportTimeout(current)
 	reports := s.leader.listReports(term, reportTimeout)
 	nodes := s.leader.detector.listChangedNodes(current, reports, now, reportTimeout)
 	for _, node := range nodes {
-		slog.Info("node changed", "peer", node.Name, "address", node.Address, "state", getNodeState(&node, true), "disk_full", node.Space == plan.Full)
+		slog.Info("node changed", "peer", node.Name, "address", node.Address, "state", getNodeState(&node, true), "disk_full", node.Space == plan.Full,
+			"maintenance", node.InMaintenance, "repair_deferred", node.IsRepairDeferred())
 	}
 	shards := listCompletedMoves(current, reports)
 	update := current.NewUpdate(nodes, shards).AddEpochCommits(listNewEpochCommits(current, reports)...)
-	update.Retirements = computeRetirements(current, reports, s.readOverlapStart(term))
+	update.Retirements = computeRetirements(current, reports, clusterTime)
 	if version := computeClusterVersion(current, reports); version > current.ClusterVersion.Normalize() {
 		update.ClusterVersion = version
 	} else if len(nodes)+len(shards)+len(update.Retirements)+len(update.EpochCommits) == 0 {

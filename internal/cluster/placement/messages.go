@@ -46,6 +46,8 @@ var (
 	drainNodeMethod  = transport.NewMethod[nodeRequest, empty](29)
 	removeNodeMethod = transport.NewMethod[nodeRequest, empty](30)
 	beginEpochMethod = transport.NewMethod[epochRequest, empty](32)
+	// This is called from cluster version 5.
+	setMaintenanceMethod = transport.NewMethod[maintenanceRequest, empty](136)
 )
 
 type empty struct{}
@@ -187,6 +189,11 @@ type nodeRequest struct {
 	AcceptsDataLoss bool `msg:"l,omitempty"`
 	// RecoveryID, for exemptVoterMethod, is that of the record which names the shards that may proceed without the node.
 	RecoveryID string `msg:"ri,omitempty"`
+}
+
+type maintenanceRequest struct {
+	Name     string        `msg:"n"`
+	Duration time.Duration `msg:"d"`
 }
 
 // statusResponse holds an api.Cluster.

@@ -18,11 +18,14 @@ var (
 	nodesGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "gitfleet_placement_nodes", Help: "Nodes in the cached placement map, by state.",
 	}, []string{"state"})
+	deferredNodesGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_placement_deferred_nodes", Help: "Nodes that keep their replicas beyond the grace period, for maintenance or a lost zone.",
+	})
 	movingShardsGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "gitfleet_placement_moving_shards", Help: "Shards with a replica being added or removed.",
 	})
 	degradedShardsGauge = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "gitfleet_placement_degraded_shards", Help: "Shards with a replica on a down or dead node.",
+		Name: "gitfleet_placement_degraded_shards", Help: "Shards with a replica on a down or dead node that is not in maintenance.",
 	})
 	leaderlessReplicasGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "gitfleet_placement_leaderless_replicas", Help: "Local replicas that follow no leader, excluding those being added or removed.",
@@ -42,16 +45,20 @@ func recordMapMetrics(m *plan.Map) {
 	mapVersionGauge.Set(float64(m.Version))
 	movingShardsGauge.Set(float64(m.CountMovingShards()))
 	counts := map[string]float64{api.NodeLive: 0, api.NodeDraining: 0, api.NodeDown: 0, api.NodeDead: 0}
-	isFailed := map[model.NodeID]bool{}
+	isFailed, deferredCount := map[model.NodeID]bool{}, 0
 	for i := range m.Nodes {
 		node := &m.Nodes[i]
-		if node.Liveness != plan.Live {
+		if node.Liveness != plan.Live && !node.InMaintenance {
 			isFailed[node.ID] = true
+		}
+		if node.IsRepairDeferred() {
+			deferredCount++
 		}
 		if !node.Removed {
 			counts[getNodeState(node, true)]++
 		}
 	}
+	deferredNodesGauge.Set(float64(deferredCount))
 	for state, count := range counts {
 		nodesGauge.WithLabelValues(state).Set(count)
 	}

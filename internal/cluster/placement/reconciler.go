@@ -200,7 +200,7 @@ func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multir
 		return status.Errorf(status.Conflict, "the membership of shard %d changed before its lock was acquired", shard)
 	}
 	if step.Action == plan.TransferLeadership {
-		err := s.transferLeadership(ctx, shard, group, step.Node, s.getRequiredFreeBytes(record), slices.Contains(record.Replicas, s.self))
+		err := s.transferLeadership(ctx, shard, group, step.Node, s.getRequiredFreeBytes(record), s.mayKeepLeading(record))
 		if err != nil && !slices.Contains(record.Replicas, s.self) {
 			return s.transferToAnyVoter(ctx, record, group, state, 0) // The move must not depend on one node.
 		}
@@ -284,6 +284,8 @@ func (s *Service) handlePrepareReplica(ctx context.Context, request *replicaRequ
 		return nil, status.Errorf(status.Unavailable, "node %s lacks extents of shard %d", s.Identity.Name, request.Shard)
 	case s.getLeaderFreeBytes() < request.MinFreeBytes:
 		return nil, status.Errorf(status.Unavailable, "node %s has less than %d free bytes", s.Identity.Name, request.MinFreeBytes)
+	case request.IsOptional && s.isInMaintenance():
+		return nil, status.Errorf(status.Unavailable, "node %s is in maintenance", s.Identity.Name)
 	case request.IsOptional && !s.acceptsLeadership(s.self, request.Shard): // The caller may not have heard that yet.
 		return nil, status.Errorf(status.Unavailable, "node %s is too slow to lead shard %d", s.Identity.Name, request.Shard)
 	}

@@ -71,6 +71,8 @@ type Config struct {
 	Copies   CopyGuard
 	// GracePeriod is how long a node is down before its replicas are replaced.
 	GracePeriod time.Duration
+	// ZoneGracePeriod is the same for the nodes of a lost zone.
+	ZoneGracePeriod time.Duration
 	// MaxMovesPerNode bounds the moving shards that one node holds or receives.
 	MaxMovesPerNode int
 	// OnRejected is called if another running node has Identity.Name, the cluster version is
@@ -151,6 +153,7 @@ func Start(config Config) *Service {
 	queryNodesMethod.Handle(mux, s.handleQueryNodes)
 	getStatusMethod.Handle(mux, s.handleGetStatus)
 	drainNodeMethod.Handle(mux, s.handleDrainNode)
+	setMaintenanceMethod.Handle(mux, s.handleSetMaintenance)
 	removeNodeMethod.Handle(mux, s.handleRemoveNode)
 	beginEpochMethod.Handle(mux, s.handleBeginEpoch)
 	findRequestMethod.Handle(mux, s.handleFindRequest)

@@ -54,9 +54,13 @@ func (s *Service) releaseLeaderships(ctx context.Context) {
 
 // isTransferPostponed reports whether this node keeps shard, instead of giving it to node, until a slow replica has recovered.
 func (s *Service) isTransferPostponed(shard *plan.Shard, node model.NodeID) bool {
-	return slices.Contains(shard.Replicas, s.self) && (!s.acceptsLeadership(node, shard.ID) || !s.acceptsLeadership(shard.Replicas[0], shard.ID))
+	return s.mayKeepLeading(shard) && (!s.acceptsLeadership(node, shard.ID) || !s.acceptsLeadership(shard.Replicas[0], shard.ID))
 }
 
 func (s *Service) acceptsLeadership(node model.NodeID, shard model.ShardID) bool {
 	return shard == model.SystemShard || s.capacity.AcceptsLeadership(node, shard)
+}
+
+func (s *Service) mayKeepLeading(shard *plan.Shard) bool {
+	return slices.Contains(shard.Replicas, s.self) && !s.isInMaintenance()
 }

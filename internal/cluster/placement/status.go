@@ -168,6 +168,9 @@ func summarizeNodes(m *plan.Map, members []model.NodeID, observed *observation, 
 			LeaderCount: leaderCounts[node.Name], ReplicaCount: replicaCounts[id],
 			SupportedVersion: int(observed.supportedVersions[id]), Fault: observed.faults[id], SecretFileError: observed.keys[id].FileError,
 		}
+		if node.DeferralEnd != 0 {
+			nodes[i].Maintenance, nodes[i].RepairDeferredUntil = node.InMaintenance, new(time.UnixMilli(node.DeferralEnd).UTC())
+		}
 		if observed.isUnknown(m.GetNode(id)) {
 			nodes[i].State = api.NodeUnknown
 		}
@@ -179,9 +182,9 @@ func summarizeNodes(m *plan.Map, members []model.NodeID, observed *observation, 
 
 func getNodeState(node *plan.Node, hasReplicas bool) string {
 	switch {
-	case node.Liveness == plan.Dead || node.Liveness == plan.Down && node.Removed:
+	case node.Liveness != plan.Live && node.IsLost():
 		return api.NodeDead
-	case node.Liveness == plan.Down:
+	case node.Liveness != plan.Live:
 		return api.NodeDown
 	case !node.IsEvacuating():
 		return api.NodeLive

@@ -45,6 +45,7 @@ func (s *simulation) stopFaults() {
 	records := slices.Clone(s.placement.Nodes)
 	for index := range records {
 		records[index].Liveness, records[index].Draining, records[index].Removed = plan.Live, false, false
+		records[index].InMaintenance, records[index].DeferralEnd = false, 0
 	}
 	s.updatePlacement(records, nil)
 	for _, n := range s.nodes {
@@ -186,6 +187,10 @@ func (s *simulation) changeEligibility() {
 		record.Liveness = plan.Dead
 	default:
 		record.Draining = true
+	}
+	// A third of the changes begin a maintenance, which moves leaders and defers the repair of a dead node.
+	if record.InMaintenance, record.DeferralEnd = s.placement.Version%3 == 0, 0; record.InMaintenance {
+		record.DeferralEnd = 1
 	}
 	s.updatePlacement([]plan.Node{record}, nil)
 }

@@ -293,6 +293,10 @@ class Node(Model):
     replica_count: int
     supported_version: int
     """The highest cluster version of the node's release, or 0 if it is unknown."""
+    maintenance: bool = Field(default=False)
+    """Present during a maintenance."""
+    repair_deferred_until: datetime | None = Field(default=None)
+    """Present during a maintenance, and for a node of a lost zone."""
     fault: str | None = Field(default=None)
     """Present if the node runs but refuses requests, because its disk or its workers make no progress. Its
     state is down or dead.

@@ -35,6 +35,14 @@ type member struct {
 	sharedCounts []int32
 }
 
+// getReceivingSpace counts a node in maintenance as Limited, so that it receives a replica only as a last resort.
+func (m *member) getReceivingSpace() Space {
+	if m.InMaintenance {
+		return max(m.Space, Limited)
+	}
+	return m.Space
+}
+
 // layout is the planner's mutable view of the target replicas.
 type layout struct {
 	members []*member
@@ -79,6 +87,12 @@ func (l *layout) setReplicas(shard model.ShardID, replicas []*member) {
 	addToTotals(l.replicas[shard], -1)
 	l.replicas[shard] = replicas
 	addToTotals(replicas, +1)
+}
+
+func (l *layout) setPreferredLeader(shard model.ShardID, index int) {
+	reordered := slices.Clone(l.replicas[shard])
+	reordered[0], reordered[index] = reordered[index], reordered[0]
+	l.setReplicas(shard, reordered)
 }
 
 func addToTotals(replicas []*member, delta int) {
@@ -158,14 +172,12 @@ func (l *layout) balanceLeaders(canChange func(model.ShardID) bool) {
 		for index, replicas := range l.replicas {
 			best := 0
 			for i, replica := range replicas {
-				if replica.IsEligible() && replica.leaderCount < replicas[best].leaderCount {
+				if replica.IsEligible() && !replica.InMaintenance && replica.leaderCount < replicas[best].leaderCount {
 					best = i
 				}
 			}
 			if shard := model.ShardID(index); replicas[0].leaderCount-replicas[best].leaderCount >= 2 && canChange(shard) {
-				reordered := slices.Clone(replicas)
-				reordered[0], reordered[best] = reordered[best], reordered[0]
-				l.setReplicas(shard, reordered)
+				l.setPreferredLeader(shard, best)
 				hasChanged = true
 			}
 		}

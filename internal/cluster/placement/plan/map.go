@@ -58,6 +58,10 @@ type Node struct {
 	Space    Space    `msg:"p,omitempty"`
 	Draining bool     `msg:"d,omitempty"`
 	Removed  bool     `msg:"r,omitempty"`
+	// DeferralEnd, from cluster version 5, is the time in Unix milliseconds at which the placement leader clears
+	// both these fields. Until then the node is in maintenance or in a lost zone, and keeps its replicas while it is Dead.
+	DeferralEnd   int64 `msg:"e,omitempty"`
+	InMaintenance bool  `msg:"m,omitempty"`
 	// Version is the map version that last changed this record.
 	Version uint64 `msg:"v"`
 }
@@ -66,6 +70,12 @@ type Node struct {
 func NewNode(identity Identity) Node {
 	return Node{ID: model.NewNodeID(identity.Name), Identity: identity}
 }
+
+// IsRepairDeferred reports whether the node is Dead, and keeps the replicas of the shards that have two live copies.
+func (n *Node) IsRepairDeferred() bool { return n.Liveness == Dead && n.DeferralEnd != 0 && !n.Removed }
+
+// IsLost reports whether all replicas of the node must be rebuilt from other ones.
+func (n *Node) IsLost() bool { return n.Liveness == Dead && !n.IsRepairDeferred() || n.Removed }
 
 // IsEvacuating reports whether the node's replicas must move to other nodes.
 func (n *Node) IsEvacuating() bool { return n.Liveness == Dead || n.Draining || n.Removed }

@@ -36,7 +36,7 @@ func PlanMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool
 	for _, shard := range p.listShardsToRepair() {
 		p.repairShard(shard)
 	}
-	for _, planShard := range []func(*Shard){p.leaveFullDisks, p.drainShard, p.separateZones, p.returnShard} {
+	for _, planShard := range []func(*Shard){p.leaveFullDisks, p.drainShard, p.separateZones, p.returnShard, p.moveLeaderOffMaintenance} {
 		for i := range p.shards {
 			planShard(&p.shards[i])
 		}
@@ -59,20 +59,28 @@ func PlanMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool
 func (p *planner) listShardsToRepair() (shards []*Shard) {
 	copyCounts := map[*Shard]int{}
 	for i := range p.shards {
-		if shard := &p.shards[i]; len(shard.Replicas) < ReplicationFactor || slices.ContainsFunc(p.replicas[i], (*member).isLost) {
-			shards, copyCounts[shard] = append(shards, shard), countLive(p.getMembers(subtractNodes(shard.ListHolders(), shard.Joining...)))
+		shard := &p.shards[i]
+		if len(shard.Replicas) < ReplicationFactor || slices.ContainsFunc(p.replicas[i], func(m *member) bool { return p.needsRepair(shard, m) }) {
+			shards, copyCounts[shard] = append(shards, shard), p.countLiveCopies(shard)
 		}
 	}
 	slices.SortStableFunc(shards, func(a, b *Shard) int { return cmp.Compare(copyCounts[a], copyCounts[b]) })
 	return shards
 }
 
-func (m *member) isLost() bool { return m.Liveness == Dead || m.Removed }
+func (p *planner) countLiveCopies(shard *Shard) int {
+	return countLive(p.getMembers(subtractNodes(shard.ListHolders(), shard.Joining...)))
+}
+
+// needsRepair reports whether replica must be replaced. A deferral protects only a finished copy of a shard with two live ones.
+func (p *planner) needsRepair(shard *Shard, replica *member) bool {
+	return replica.IsLost() || replica.IsRepairDeferred() && (slices.Contains(shard.Joining, replica.ID) || p.countLiveCopies(shard) < 2)
+}
 
 // repairShard replaces dead replicas, also during a move, and adds missing ones.
 func (p *planner) repairShard(shard *Shard) {
 	for _, replica := range p.replicas[shard.ID] {
-		if replica.isLost() {
+		if p.needsRepair(shard, replica) {
 			p.replaceReplica(shard, replica)
 		}
 	}
@@ -85,7 +93,7 @@ func (p *planner) repairShard(shard *Shard) {
 func (p *planner) leaveFullDisks(shard *Shard) {
 	for _, replica := range p.replicas[shard.ID] {
 		if replica.Space == Full && (slices.Contains(shard.Joining, replica.ID) || !shard.IsMoving() && p.canSend(shard)) {
-			if destination := p.findDestination(shard, replica); destination != nil && destination.Space == Sufficient {
+			if destination := p.findDestination(shard, replica); destination != nil && destination.getReceivingSpace() == Sufficient {
 				p.startMove(shard, replica, destination)
 			}
 		}
@@ -112,7 +120,7 @@ func (p *planner) separateZones(shard *Shard) {
 		return
 	}
 	destination := p.findDestination(shard, source)
-	if destination != nil && destination.Space == Sufficient &&
+	if destination != nil && destination.getReceivingSpace() == Sufficient &&
 		destination.countZoneConflicts(replicas, source) < source.countZoneConflicts(replicas, source) {
 		p.startMove(shard, source, destination)
 	}
@@ -136,7 +144,7 @@ func (p *planner) returnShard(shard *Shard) {
 			return former.getPeerCost(replicas, source) - source.replicaCount*replicaCost
 		}
 		switch {
-		case len(sources) == 0 || former.Space != Sufficient:
+		case len(sources) == 0 || former.getReceivingSpace() != Sufficient:
 			shard.Former = 0
 		case p.isBusy(former) || !p.canSend(shard):
 			former.awaitsReturns = true
@@ -144,6 +152,24 @@ func (p *planner) returnShard(shard *Shard) {
 			p.startMove(shard, slices.MinFunc(sources, func(a, b *member) int { return cmp.Compare(getCost(a), getCost(b)) }), former)
 		}
 	}
+}
+
+// moveLeaderOffMaintenance prefers another leader if a node in maintenance leads shard, or may do so because the preferred one is down.
+func (p *planner) moveLeaderOffMaintenance(shard *Shard) {
+	replicas := p.replicas[shard.ID]
+	canLead := func(m *member) bool {
+		return m.Liveness == Live && !m.InMaintenance && !slices.Contains(shard.Joining, m.ID)
+	}
+	if !slices.ContainsFunc(replicas, func(m *member) bool { return m.InMaintenance }) || canLead(replicas[0]) {
+		return
+	}
+	best := 0
+	for index, replica := range replicas {
+		if canLead(replica) && (best == 0 || replica.leaderCount < replicas[best].leaderCount) {
+			best = index
+		}
+	}
+	p.setPreferredLeader(shard.ID, best)
 }
 
 // replaceReplica starts a move away from source, or adds a replica if source is nil, provided
@@ -163,7 +189,7 @@ func (p *planner) replaceReplica(shard *Shard, source *member) {
 func (p *planner) findDestination(shard *Shard, source *member) *member {
 	replicas := p.replicas[shard.ID]
 	best := p.findLowestCost(replicas, int(shard.ID), func(candidate *member) int {
-		cost := int(candidate.Space)*spaceCost + candidate.countZoneConflicts(replicas, source)*zoneConflictCost +
+		cost := int(candidate.getReceivingSpace())*spaceCost + candidate.countZoneConflicts(replicas, source)*zoneConflictCost +
 			candidate.getPeerCost(replicas, source) + candidate.replicaCount*replicaCost
 		if p.isBusy(candidate) {
 			cost++
@@ -179,7 +205,7 @@ func (p *planner) findDestination(shard *Shard, source *member) *member {
 // balanceReplicas moves replicas to the least loaded nodes while some node is outside
 // balanceTolerance. Every move lowers the sum of squared replica counts, so it terminates.
 func (p *planner) balanceReplicas() {
-	eligible := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !m.IsEligible() || m.Space != Sufficient })
+	eligible := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !m.IsEligible() || m.getReceivingSpace() != Sufficient })
 	total := 0
 	for _, m := range eligible {
 		total += m.replicaCount

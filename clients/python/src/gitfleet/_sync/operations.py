@@ -1030,6 +1030,26 @@ class Operations:
         )
         self._transport.fetch_bytes(request)
 
+    def set_maintenance(self, node: str, *, duration_seconds: int, idempotency_key: str | Omitted = OMITTED) -> None:
+        """Move the leaderships off a node, and defer the repair of its replicas.
+
+        Result: The maintenance has begun or ended. The node can stop without a failover once its
+        leader_count is 0.
+
+        node: The name of a node.
+
+        duration_seconds: At most 604800. 0 ends the maintenance.
+        """
+        request = Request(
+            "POST",
+            f"/v1/cluster/nodes/{escape_segment(node)}/maintenance",
+            statuses=(202,),
+            media_types=(),
+            query={"duration_seconds": duration_seconds},
+            idempotency_key=choose_idempotency_key(idempotency_key),
+        )
+        self._transport.fetch_bytes(request)
+
     def force_recover(
         self, *, lost: str, accept_data_loss: bool, idempotency_key: str | Omitted = OMITTED
     ) -> models.RecoveryResult:
