@@ -36,6 +36,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [What counts as a copy](design/complete-copies.md)
 - [Conditions were checked only before the proposal](design/conditions-at-commit.md)
 - [Content API](design/content-api.md)
+- [Deferred repair](design/deferred-repair.md)
 - [Running under systemd, in containers and behind proxies](design/deployment.md)
 - [Pack plans and derived clones](design/derived-clones.md)
 - [Large packs as files](design/extent-files.md)
