@@ -16,6 +16,7 @@ const AdminTokenID = "admin"
 const (
 	MaxTokenLabelBytes = 100
 	MaxReadRepoCount   = 32
+	MaxPushRepoCount   = 32
 	MaxPushRefCount    = 32
 	// MaxPushRefsBytes limits the sum of the patterns.
 	MaxPushRefsBytes = 1024

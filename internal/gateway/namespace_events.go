@@ -18,7 +18,7 @@ func (s *Server) streamNamespaceEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	request.Token = c.Claims.ID
+	request.Token, request.TokenFamily = c.Claims.ID, c.Claims.Family
 	page, err := s.backend.ReadFeed(c.ctx, request)
 	if err != nil {
 		return err

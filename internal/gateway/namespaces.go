@@ -52,7 +52,7 @@ func (s *Server) listRepositories(c *call) error {
 		return err
 	}
 	listed, err := s.backend.List(c.ctx, shardapi.ListRequest{
-		Token: c.Claims.ID, Prefix: prefix, AfterName: afterName, Limit: limit + 1, Labels: c.query["label"], AllowsIncomplete: allowsIncomplete,
+		Token: c.Claims.ID, TokenFamily: c.Claims.Family, Prefix: prefix, AfterName: afterName, Limit: limit + 1, Labels: c.query["label"], AllowsIncomplete: allowsIncomplete,
 	})
 	if err != nil {
 		return err
@@ -84,7 +84,7 @@ func (s *Server) checkLabelFilter(labels []string) error {
 }
 
 func (s *Server) getNamespaceUsage(c *call) error {
-	usage, err := s.backend.GetUsage(c.ctx, c.Subject, c.Claims.ID)
+	usage, err := s.backend.GetUsage(c.ctx, c.Subject, c.Claims.ID, c.Claims.Family)
 	if err != nil {
 		return err
 	}

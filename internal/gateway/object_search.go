@@ -37,7 +37,7 @@ func (s *Server) searchObjects(c *call) error {
 		return status.Errorf(status.Unavailable, "the object search requires cluster version 5; finish upgrading every node")
 	}
 	listed, err := s.backend.List(c.ctx, shardapi.ListRequest{
-		Token: c.Claims.ID, Prefix: prefix, AfterName: afterName, Limit: limit + 1, IncludesRestorable: true,
+		Token: c.Claims.ID, TokenFamily: c.Claims.Family, Prefix: prefix, AfterName: afterName, Limit: limit + 1, IncludesRestorable: true,
 	})
 	if err != nil {
 		return err

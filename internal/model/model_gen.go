@@ -1879,6 +1879,203 @@ func (z *FeedEvent) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ForkCharge) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.IsCancelled == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "l"
+		o = append(o, 0xa1, 0x6c)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Limits)))
+		for za0001 := range z.Limits {
+			// map header, size 2
+			// string "t"
+			o = append(o, 0x82, 0xa1, 0x74)
+			o = msgp.AppendBytes(o, (z.Limits[za0001].Token)[:])
+			// string "m"
+			o = append(o, 0xa1, 0x6d)
+			o = msgp.AppendUint32(o, z.Limits[za0001].MaxForks)
+		}
+		// string "x"
+		o = append(o, 0xa1, 0x78)
+		o = msgp.AppendInt64(o, z.ExpiresAt)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "c"
+			o = append(o, 0xa1, 0x63)
+			o = msgp.AppendBool(o, z.IsCancelled)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ForkCharge) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "l":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limits")
+				return
+			}
+			if cap(z.Limits) >= int(zb0002) {
+				z.Limits = (z.Limits)[:zb0002]
+			} else {
+				z.Limits = make([]ForkCountLimit, zb0002)
+			}
+			for za0001 := range z.Limits {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Limits", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Limits", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "t":
+						bts, err = msgp.ReadExactBytes(bts, (z.Limits[za0001].Token)[:])
+						if err != nil {
+							err = msgp.WrapError(err, "Limits", za0001, "Token")
+							return
+						}
+					case "m":
+						z.Limits[za0001].MaxForks, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Limits", za0001, "MaxForks")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Limits", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "x":
+			z.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+		case "c":
+			z.IsCancelled, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsCancelled")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ForkCharge) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize + (len(z.Limits) * (5 + (16 * (msgp.ByteSize)) + msgp.Uint32Size)) + 2 + msgp.Int64Size + 2 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ForkCountLimit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "t"
+	o = append(o, 0x82, 0xa1, 0x74)
+	o = msgp.AppendBytes(o, (z.Token)[:])
+	// string "m"
+	o = append(o, 0xa1, 0x6d)
+	o = msgp.AppendUint32(o, z.MaxForks)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ForkCountLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "t":
+			bts, err = msgp.ReadExactBytes(bts, (z.Token)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+		case "m":
+			z.MaxForks, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxForks")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ForkCountLimit) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z GarbageMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -5020,8 +5217,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(34)
-	var zb0001Mask uint64 /* 34 bits */
+	zb0001Len := uint32(36)
+	var zb0001Mask uint64 /* 36 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -5119,29 +5316,37 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.TokenKeyID == 0 {
+	if z.HasDefaultMaxForks == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.IsSelfProtected == false {
+	if z.ForkCharge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.SelfProtections == 0 {
+	if z.TokenKeyID == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.EventlessCount == 0 {
+	if z.IsSelfProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.DeletedIndex == 0 {
+	if z.SelfProtections == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Origin == nil {
+	if z.EventlessCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
+	}
+	if z.DeletedIndex == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
+	}
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5337,31 +5542,49 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "MF"
+			o = append(o, 0xa2, 0x4d, 0x46)
+			o = msgp.AppendBool(o, z.HasDefaultMaxForks)
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "FC"
+			o = append(o, 0xa2, 0x46, 0x43)
+			if z.ForkCharge == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.ForkCharge.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ForkCharge")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "TK"
 			o = append(o, 0xa2, 0x54, 0x4b)
 			o = msgp.AppendUint32(o, z.TokenKeyID)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.IsSelfProtected)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "SP"
 			o = append(o, 0xa2, 0x53, 0x50)
 			o = msgp.AppendUint8(o, uint8(z.SelfProtections))
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "EC"
 			o = append(o, 0xa2, 0x45, 0x43)
 			o = msgp.AppendUint64(o, z.EventlessCount)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "O"
 			o = append(o, 0xa1, 0x4f)
 			if z.Origin == nil {
@@ -5701,6 +5924,29 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "MF":
+			z.HasDefaultMaxForks, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasDefaultMaxForks")
+				return
+			}
+		case "FC":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ForkCharge = nil
+			} else {
+				if z.ForkCharge == nil {
+					z.ForkCharge = new(ForkCharge)
+				}
+				bts, err = z.ForkCharge.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForkCharge")
+					return
+				}
+			}
 		case "TK":
 			z.TokenKeyID, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -5796,7 +6042,13 @@ func (z *Repository) Msgsize() (s int) {
 	} else {
 		s += z.LostLayer.Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.ReadRepos) * (16 * (msgp.ByteSize))) + 3 + msgp.Uint32Size + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 3 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2
+	s += 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.ReadRepos) * (16 * (msgp.ByteSize))) + 3 + msgp.BoolSize + 3
+	if z.ForkCharge == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ForkCharge.Msgsize()
+	}
+	s += 3 + msgp.Uint32Size + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 3 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2
 	if z.Origin == nil {
 		s += msgp.NilSize
 	} else {

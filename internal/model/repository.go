@@ -154,8 +154,12 @@ type Repository struct {
 	LostLayer *LayerID `msg:"X,omitempty"`
 	// CreatedBy is the token that created the repository. It is zero for the admin token, and before cluster version 3.
 	CreatedBy TokenID `msg:"I,omitzero"`
-	// ReadRepos has the ids of the read_repos of the first token, so that a repeated request returns the same token.
+	// ReadRepos has the ids of the read_repos and then the push_repos of the first token, so that a repeated request returns the same token.
 	ReadRepos []RepoID `msg:"G,omitempty"`
+	// HasDefaultMaxForks is set for a fork from cluster version 5, whose first token has max_forks by default.
+	HasDefaultMaxForks bool `msg:"MF,omitempty"`
+	// ForkCharge is set while a fork by a token with max_forks is pending. It needs cluster version 5.
+	ForkCharge *ForkCharge `msg:"FC,omitempty"`
 	// TokenKeyID, from cluster version 4, names the key that signed that token, if the request had an idempotency key.
 	TokenKeyID uint32 `msg:"TK,omitempty"`
 	// IsSelfProtected is set while ReadOnly and DenyForcePush are as a repository token chose them.

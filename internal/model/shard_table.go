@@ -12,6 +12,8 @@ const (
 	shardPageLength = 256
 )
 
+//msgp:ignore ShardTable
+
 // ShardTable is a sync.Map from shards to pointers, for the tables that every request reads. A lookup misses
 // the CPU's cache once, and that of a sync.Map several times. The zero value is empty.
 type ShardTable[V any] struct {

@@ -44,7 +44,7 @@ func mergePages(round *listRound, pages []shardapi.Repositories) shardapi.Reposi
 func (r *Router) List(ctx context.Context, request shardapi.ListRequest) (*shardapi.ListPage, error) {
 	shards := listDataShards(r.directory)
 	share := float64(request.Limit) / float64(max(len(shards), 1))
-	round := &listRound{Call: shardapi.ListCall{Token: request.Token, Prefix: request.Prefix, AfterName: request.AfterName, Labels: request.Labels}, PageSize: request.Limit}
+	round := &listRound{Call: shardapi.ListCall{Token: request.Token, TokenFamily: request.TokenFamily, Prefix: request.Prefix, AfterName: request.AfterName, Labels: request.Labels}, PageSize: request.Limit}
 	round.Call.IncludesRestorable = request.IncludesRestorable
 	page := &shardapi.ListPage{}
 	for shardLimit := int(share+3*math.Sqrt(share)) + 3; ; shardLimit *= 4 {

@@ -26,8 +26,8 @@ var usageBroadcast = broadcast[shardapi.UsageCall, shardapi.Usage]{
 }
 
 // GetUsage implements shardapi.Backend.
-func (r *Router) GetUsage(ctx context.Context, namespace string, token model.TokenID) (shardapi.Usage, error) {
-	return usageBroadcast.callShards(ctx, r, listDataShards(r.directory), &shardapi.UsageCall{Namespace: namespace, Token: token})
+func (r *Router) GetUsage(ctx context.Context, namespace string, token, tokenFamily model.TokenID) (shardapi.Usage, error) {
+	return usageBroadcast.callShards(ctx, r, listDataShards(r.directory), &shardapi.UsageCall{Namespace: namespace, Token: token, TokenFamily: tokenFamily})
 }
 
 // ReadFeed implements shardapi.Backend.

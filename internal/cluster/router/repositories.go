@@ -32,7 +32,8 @@ func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*
 		}
 		bound.Parent = &shardapi.Target{Name: parent.Name, ID: parent.State.ID}
 		if request.Limits != nil {
-			bound.Limits = &shardapi.ForkLimits{TokenExpiresAt: request.Limits.TokenExpiresAt, ExpiresAt: parent.ExpiresAt, MaxBytes: parent.MaxBytes}
+			bound.Limits = new(*request.Limits)
+			bound.Limits.ExpiresAt, bound.Limits.MaxBytes = parent.ExpiresAt, parent.MaxBytes
 		}
 	}
 	return decodeResult[model.Repository](r.sendWrite(ctx, &bound.Target,

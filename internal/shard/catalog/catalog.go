@@ -144,6 +144,10 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		return Outcome{Err: c.applyImport(command.Import, command.Time)}
 	case command.EndRestoreWindow != nil:
 		return c.endRestoreWindow(command)
+	case command.ChargeFork != nil:
+		return Outcome{Err: c.chargeFork(command.ChargeFork)}
+	case command.CancelFork != nil:
+		return Outcome{Err: c.cancelFork(*command.CancelFork)}
 	case command.Derive != nil:
 		return Outcome{Err: c.recordTokenIssuance(command.Derive)}
 	case command.Resolve != nil:

@@ -68,6 +68,9 @@ type Command struct {
 	Resolve      *model.Attempt `msg:"rs,omitempty"`
 	Revoke       *Revocation    `msg:"rv,omitempty"`
 	Derive       *TokenIssuance `msg:"dt,omitempty"`
+	// ChargeFork and CancelFork need cluster version 5. CancelFork keeps a pending fork with a ForkCharge from becoming live.
+	ChargeFork *ChargeFork   `msg:"fc,omitempty"`
+	CancelFork *model.RepoID `msg:"cf,omitempty"`
 	// AppendEvents adds events to the feeds of their namespaces.
 	AppendEvents []*OutboxEvent `msg:"fa,omitempty"`
 	// TrimOutbox lists the log indexes of events that their feeds have stored.
@@ -241,6 +244,12 @@ type TokenIssuance struct {
 	Issuer    model.TokenID `msg:"i"`
 	Derived   model.TokenID `msg:"d"`
 	ExpiresAt int64         `msg:"x"`
+}
+
+// ChargeFork counts Fork once. With Charge.IsCancelled it refunds that, and refuses a delayed copy.
+type ChargeFork struct {
+	Fork   model.RepoID     `msg:"f"`
+	Charge model.ForkCharge `msg:"c"`
 }
 
 // Restore makes the newest restorable repository with Name live again.

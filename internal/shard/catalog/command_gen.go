@@ -122,6 +122,75 @@ func (z *AddPins) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ChargeFork) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "f"
+	o = append(o, 0x82, 0xa1, 0x66)
+	o, err = z.Fork.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fork")
+		return
+	}
+	// string "c"
+	o = append(o, 0xa1, 0x63)
+	o, err = z.Charge.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Charge")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChargeFork) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "f":
+			bts, err = z.Fork.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fork")
+				return
+			}
+		case "c":
+			bts, err = z.Charge.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Charge")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ChargeFork) Msgsize() (s int) {
+	s = 1 + 2 + z.Fork.Msgsize() + 2 + z.Charge.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ClonedTips) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -284,8 +353,8 @@ func (z CollectionResult) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(50)
-	var zb0001Mask uint64 /* 50 bits */
+	zb0001Len := uint32(52)
+	var zb0001Mask uint64 /* 52 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -411,81 +480,89 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.AppendEvents == nil {
+	if z.ChargeFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.TrimOutbox == nil {
+	if z.CancelFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.FeedDeliveries == nil {
+	if z.AppendEvents == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.CreditCopies == nil {
+	if z.TrimOutbox == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.PinRebuild == nil {
+	if z.FeedDeliveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.RebuildPins == nil {
+	if z.CreditCopies == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.RecordPins == nil {
+	if z.PinRebuild == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.MarkLost == nil {
+	if z.RebuildPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.ClearLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.ReviewLineage == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.FreezeLineage == nil {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.FinishReview == nil {
+	if z.ReviewLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.FinishCollection == nil {
+	if z.FreezeLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.MarkGarbage == nil {
+	if z.FinishReview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.MarkLostLayers == nil {
+	if z.FinishCollection == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.AddClonedTips == nil {
+	if z.MarkGarbage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.MarkLostLayers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Collect == false {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.Expire == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
+	}
+	if z.Collect == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -858,6 +935,42 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "fc"
+			o = append(o, 0xa2, 0x66, 0x63)
+			if z.ChargeFork == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "f"
+				o = append(o, 0x82, 0xa1, 0x66)
+				o, err = z.ChargeFork.Fork.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ChargeFork", "Fork")
+					return
+				}
+				// string "c"
+				o = append(o, 0xa1, 0x63)
+				o, err = z.ChargeFork.Charge.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ChargeFork", "Charge")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "cf"
+			o = append(o, 0xa2, 0x63, 0x66)
+			if z.CancelFork == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.CancelFork.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CancelFork")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "fa"
 			o = append(o, 0xa2, 0x66, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AppendEvents)))
@@ -873,7 +986,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "fk"
 			o = append(o, 0xa2, 0x66, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.TrimOutbox)))
@@ -881,7 +994,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.TrimOutbox[za0006])
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "fd"
 			o = append(o, 0xa2, 0x66, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FeedDeliveries)))
@@ -903,7 +1016,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "qc"
 			o = append(o, 0xa2, 0x71, 0x63)
 			if z.CreditCopies == nil {
@@ -922,7 +1035,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.CreditCopies.CopiedBytes)
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.PinRebuild == nil {
@@ -941,7 +1054,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.PinRebuild.Phase))
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RebuildPins)))
@@ -953,7 +1066,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "ra"
 			o = append(o, 0xa2, 0x72, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
@@ -965,7 +1078,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "ml"
 			o = append(o, 0xa2, 0x6d, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
@@ -987,7 +1100,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "ul"
 			o = append(o, 0xa2, 0x75, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
@@ -1009,7 +1122,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "hr"
 			o = append(o, 0xa2, 0x68, 0x72)
 			if z.ReviewLineage == nil {
@@ -1022,7 +1135,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "hz"
 			o = append(o, 0xa2, 0x68, 0x7a)
 			if z.FreezeLineage == nil {
@@ -1035,25 +1148,25 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "hf"
 			o = append(o, 0xa2, 0x68, 0x66)
 			if z.FinishReview == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0011Len := uint32(3)
-				var zb0011Mask uint8 /* 3 bits */
-				_ = zb0011Mask
+				zb0012Len := uint32(3)
+				var zb0012Mask uint8 /* 3 bits */
+				_ = zb0012Mask
 				if z.FinishReview.MarkTime == 0 {
-					zb0011Len--
-					zb0011Mask |= 0x2
+					zb0012Len--
+					zb0012Mask |= 0x2
 				}
-				// variable map header, size zb0011Len
-				o = append(o, 0x80|uint8(zb0011Len))
+				// variable map header, size zb0012Len
+				o = append(o, 0x80|uint8(zb0012Len))
 
 				// skip if no fields are to be emitted
-				if zb0011Len != 0 {
+				if zb0012Len != 0 {
 					// string "r"
 					o = append(o, 0xa1, 0x72)
 					o, err = z.FinishReview.Repo.MarshalMsg(o)
@@ -1061,7 +1174,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "FinishReview", "Repo")
 						return
 					}
-					if (zb0011Mask & 0x2) == 0 { // if not omitted
+					if (zb0012Mask & 0x2) == 0 { // if not omitted
 						// string "t"
 						o = append(o, 0xa1, 0x74)
 						o = msgp.AppendInt64(o, z.FinishReview.MarkTime)
@@ -1072,7 +1185,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "hc"
 			o = append(o, 0xa2, 0x68, 0x63)
 			if z.FinishCollection == nil {
@@ -1085,7 +1198,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "hm"
 			o = append(o, 0xa2, 0x68, 0x6d)
 			if z.MarkGarbage == nil {
@@ -1098,7 +1211,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "hl"
 			o = append(o, 0xa2, 0x68, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLostLayers)))
@@ -1120,25 +1233,25 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "ct"
 			o = append(o, 0xa2, 0x63, 0x74)
 			if z.AddClonedTips == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0013Len := uint32(3)
-				var zb0013Mask uint8 /* 3 bits */
-				_ = zb0013Mask
+				zb0014Len := uint32(3)
+				var zb0014Mask uint8 /* 3 bits */
+				_ = zb0014Mask
 				if z.AddClonedTips.CollectedSeq == 0 {
-					zb0013Len--
-					zb0013Mask |= 0x2
+					zb0014Len--
+					zb0014Mask |= 0x2
 				}
-				// variable map header, size zb0013Len
-				o = append(o, 0x80|uint8(zb0013Len))
+				// variable map header, size zb0014Len
+				o = append(o, 0x80|uint8(zb0014Len))
 
 				// skip if no fields are to be emitted
-				if zb0013Len != 0 {
+				if zb0014Len != 0 {
 					// string "r"
 					o = append(o, 0xa1, 0x72)
 					o, err = z.AddClonedTips.Repo.MarshalMsg(o)
@@ -1146,7 +1259,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "AddClonedTips", "Repo")
 						return
 					}
-					if (zb0013Mask & 0x2) == 0 { // if not omitted
+					if (zb0014Mask & 0x2) == 0 { // if not omitted
 						// string "c"
 						o = append(o, 0xa1, 0x63)
 						o = msgp.AppendUint64(o, z.AddClonedTips.CollectedSeq)
@@ -1157,17 +1270,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1741,17 +1854,80 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "fc":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ChargeFork = nil
+			} else {
+				if z.ChargeFork == nil {
+					z.ChargeFork = new(ChargeFork)
+				}
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ChargeFork")
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ChargeFork")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "f":
+						bts, err = z.ChargeFork.Fork.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ChargeFork", "Fork")
+							return
+						}
+					case "c":
+						bts, err = z.ChargeFork.Charge.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ChargeFork", "Charge")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ChargeFork")
+							return
+						}
+					}
+				}
+			}
+		case "cf":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CancelFork = nil
+			} else {
+				if z.CancelFork == nil {
+					z.CancelFork = new(model.RepoID)
+				}
+				bts, err = z.CancelFork.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CancelFork")
+					return
+				}
+			}
 		case "fa":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AppendEvents")
 				return
 			}
-			if cap(z.AppendEvents) >= int(zb0010) {
-				z.AppendEvents = (z.AppendEvents)[:zb0010]
+			if cap(z.AppendEvents) >= int(zb0011) {
+				z.AppendEvents = (z.AppendEvents)[:zb0011]
 			} else {
-				z.AppendEvents = make([]*OutboxEvent, zb0010)
+				z.AppendEvents = make([]*OutboxEvent, zb0011)
 			}
 			for za0005 := range z.AppendEvents {
 				if msgp.IsNil(bts) {
@@ -1772,16 +1948,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "fk":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrimOutbox")
 				return
 			}
-			if cap(z.TrimOutbox) >= int(zb0011) {
-				z.TrimOutbox = (z.TrimOutbox)[:zb0011]
+			if cap(z.TrimOutbox) >= int(zb0012) {
+				z.TrimOutbox = (z.TrimOutbox)[:zb0012]
 			} else {
-				z.TrimOutbox = make([]uint64, zb0011)
+				z.TrimOutbox = make([]uint64, zb0012)
 			}
 			for za0006 := range z.TrimOutbox {
 				z.TrimOutbox[za0006], bts, err = msgp.ReadUint64Bytes(bts)
@@ -1791,26 +1967,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "fd":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FeedDeliveries")
 				return
 			}
-			if cap(z.FeedDeliveries) >= int(zb0012) {
-				z.FeedDeliveries = (z.FeedDeliveries)[:zb0012]
+			if cap(z.FeedDeliveries) >= int(zb0013) {
+				z.FeedDeliveries = (z.FeedDeliveries)[:zb0013]
 			} else {
-				z.FeedDeliveries = make([]FeedDelivery, zb0012)
+				z.FeedDeliveries = make([]FeedDelivery, zb0013)
 			}
 			for za0007 := range z.FeedDeliveries {
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FeedDeliveries", za0007)
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0014 > 0 {
+					zb0014--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FeedDeliveries", za0007)
@@ -1849,14 +2025,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CreditCopies == nil {
 					z.CreditCopies = new(CopyCredit)
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CreditCopies")
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CreditCopies")
@@ -1895,14 +2071,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.PinRebuild == nil {
 					z.PinRebuild = new(PinRebuild)
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "PinRebuild")
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0016 > 0 {
+					zb0016--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "PinRebuild")
@@ -1917,13 +2093,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "p":
 						{
-							var zb0016 uint8
-							zb0016, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0017 uint8
+							zb0017, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "PinRebuild", "Phase")
 								return
 							}
-							z.PinRebuild.Phase = PinRebuildPhase(zb0016)
+							z.PinRebuild.Phase = PinRebuildPhase(zb0017)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -1935,16 +2111,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "rp":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RebuildPins")
 				return
 			}
-			if cap(z.RebuildPins) >= int(zb0017) {
-				z.RebuildPins = (z.RebuildPins)[:zb0017]
+			if cap(z.RebuildPins) >= int(zb0018) {
+				z.RebuildPins = (z.RebuildPins)[:zb0018]
 			} else {
-				z.RebuildPins = make([]PinClaim, zb0017)
+				z.RebuildPins = make([]PinClaim, zb0018)
 			}
 			for za0008 := range z.RebuildPins {
 				bts, err = z.RebuildPins[za0008].UnmarshalMsg(bts)
@@ -1954,16 +2130,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ra":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecordPins")
 				return
 			}
-			if cap(z.RecordPins) >= int(zb0018) {
-				z.RecordPins = (z.RecordPins)[:zb0018]
+			if cap(z.RecordPins) >= int(zb0019) {
+				z.RecordPins = (z.RecordPins)[:zb0019]
 			} else {
-				z.RecordPins = make([]PinClaim, zb0018)
+				z.RecordPins = make([]PinClaim, zb0019)
 			}
 			for za0009 := range z.RecordPins {
 				bts, err = z.RecordPins[za0009].UnmarshalMsg(bts)
@@ -1973,26 +2149,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ml":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLost")
 				return
 			}
-			if cap(z.MarkLost) >= int(zb0019) {
-				z.MarkLost = (z.MarkLost)[:zb0019]
+			if cap(z.MarkLost) >= int(zb0020) {
+				z.MarkLost = (z.MarkLost)[:zb0020]
 			} else {
-				z.MarkLost = make([]ExtentKey, zb0019)
+				z.MarkLost = make([]ExtentKey, zb0020)
 			}
 			for za0010 := range z.MarkLost {
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MarkLost", za0010)
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "MarkLost", za0010)
@@ -2021,26 +2197,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ul":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClearLost")
 				return
 			}
-			if cap(z.ClearLost) >= int(zb0021) {
-				z.ClearLost = (z.ClearLost)[:zb0021]
+			if cap(z.ClearLost) >= int(zb0022) {
+				z.ClearLost = (z.ClearLost)[:zb0022]
 			} else {
-				z.ClearLost = make([]ExtentKey, zb0021)
+				z.ClearLost = make([]ExtentKey, zb0022)
 			}
 			for za0011 := range z.ClearLost {
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ClearLost", za0011)
 					return
 				}
-				for zb0022 > 0 {
-					zb0022--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ClearLost", za0011)
@@ -2113,14 +2289,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishReview == nil {
 					z.FinishReview = new(HousekeepingTask)
 				}
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishReview")
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishReview")
@@ -2189,26 +2365,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "hl":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLostLayers")
 				return
 			}
-			if cap(z.MarkLostLayers) >= int(zb0024) {
-				z.MarkLostLayers = (z.MarkLostLayers)[:zb0024]
+			if cap(z.MarkLostLayers) >= int(zb0025) {
+				z.MarkLostLayers = (z.MarkLostLayers)[:zb0025]
 			} else {
-				z.MarkLostLayers = make([]LostLayer, zb0024)
+				z.MarkLostLayers = make([]LostLayer, zb0025)
 			}
 			for za0012 := range z.MarkLostLayers {
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MarkLostLayers", za0012)
 					return
 				}
-				for zb0025 > 0 {
-					zb0025--
+				for zb0026 > 0 {
+					zb0026--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "MarkLostLayers", za0012)
@@ -2247,14 +2423,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AddClonedTips == nil {
 					z.AddClonedTips = new(ClonedTips)
 				}
-				var zb0026 uint32
-				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AddClonedTips")
 					return
 				}
-				for zb0026 > 0 {
-					zb0026--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AddClonedTips")
@@ -2433,6 +2609,18 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 2 + z.Derive.Issuer.Msgsize() + 2 + z.Derive.Derived.Msgsize() + 2 + msgp.Int64Size
+	}
+	s += 3
+	if z.ChargeFork == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + z.ChargeFork.Fork.Msgsize() + 2 + z.ChargeFork.Charge.Msgsize()
+	}
+	s += 3
+	if z.CancelFork == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CancelFork.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
 	for za0005 := range z.AppendEvents {

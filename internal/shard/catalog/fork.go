@@ -99,11 +99,11 @@ func (c *Catalog) removePin(key PinKey) {
 func (c *Catalog) finishFork(command *Command) Outcome {
 	finish := command.FinishFork
 	pending := c.GetRepository(finish.Repo)
-	if pending == nil || pending.Phase != model.PendingFork {
+	if pending == nil || pending.Phase != model.PendingFork || pending.ForkCharge != nil && pending.ForkCharge.IsCancelled {
 		return Outcome{Err: status.Errorf(status.Unavailable, "the creation of fork %s was aborted", finish.Repo)}
 	}
 	fork := *pending
-	fork.Phase = model.Live
+	fork.Phase, fork.ForkCharge = model.Live, nil
 	fork.InheritedBytes = finish.Pin.InheritedBytes
 	fork.RootID = finish.Pin.RootID
 	fork.State.Lineage = finish.Pin.Lineage

@@ -33,6 +33,8 @@ const (
 	clonedTipTable         = "j" // repository id -> ClonedTips
 	importTable            = "I" // key and nonce of an import -> importRow
 	tokenIssuanceTable     = "k" // issuing token id, derived token id -> numberRow (unused)
+	forkCountTable         = "C" // token id -> numberRow (forks that count against its max_forks)
+	forkChargeTable        = "H" // fork id -> numberRow (1 if it is counted, 0 if it was cancelled)
 	labelTable             = "l" // KEY=VALUE, NUL, name -> numberRow (unused)
 	pushRecordTable        = "L" // repository id or zero, token id, key -> PushRecord
 	housekeepingTable      = "m" // time of a garbage mark or 0, repository id -> numberRow (log index of the last request)

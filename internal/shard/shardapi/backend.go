@@ -27,7 +27,7 @@ type Backend interface {
 	ListForks(ctx context.Context, call ListForksCall) (*ForkPage, error)
 	// SearchObjects takes names of any shards. It reports those of a shard that fails as unsearched.
 	SearchObjects(ctx context.Context, call ObjectSearchCall) ObjectSearchResult
-	GetUsage(ctx context.Context, namespace string, token model.TokenID) (Usage, error)
+	GetUsage(ctx context.Context, namespace string, token, tokenFamily model.TokenID) (Usage, error)
 
 	// Advertise lists the refs, unless protocolVersion is 2. With pushClient, which is nil for a fetch, it refuses a
 	// read-only repository and a full disk.
@@ -48,6 +48,10 @@ type Backend interface {
 	// returns its streamed response. requestURI is a path and query, such as "/log?ref=main".
 	RequestContent(ctx context.Context, target Target, requestURI string, body []byte) (*http.Response, error)
 
+	// CheckToken fails if token, which every shard revokes, has been revoked. It needs one shard with a leader.
+	CheckToken(ctx context.Context, token model.TokenID) error
+	// RecordPushGrants precedes the issue of a repository token that may push to further repositories.
+	RecordPushGrants(ctx context.Context, call *PushGrantsCall) error
 	// RevokeToken returns once no node accepts token. The record is kept until expiresAt,
 	// in Unix milliseconds. audit, which may be nil, is stored unless an earlier request has made the same change.
 	RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64, audit *model.AuditRecord) error

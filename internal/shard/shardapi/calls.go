@@ -128,12 +128,14 @@ type EventsCall struct {
 
 // ListCall holds the arguments of Backend.List for shards that have the same leader.
 type ListCall struct {
-	Shards    []model.ShardID
-	Token     model.TokenID
-	Prefix    string
-	AfterName string
-	Labels    model.Labels `msg:",omitempty"`
-	Limit     int
+	Shards []model.ShardID
+	Token  model.TokenID
+	// TokenFamily is that of Target.
+	TokenFamily model.TokenID `msg:",omitzero"`
+	Prefix      string
+	AfterName   string
+	Labels      model.Labels `msg:",omitempty"`
+	Limit       int
 	// IncludesRestorable is that of ListRequest.
 	IncludesRestorable bool `msg:",omitempty"`
 	// PageSize, unless it is 0, lets the leader omit the records after the first PageSize of all Shards.

@@ -11,9 +11,9 @@ var ListEachShard = transport.NewMethod[ListCall, Repositories](144).WithTimeout
 // ListRequest selects, in name order, up to Limit repositories whose name starts with Prefix and
 // sorts after AfterName.
 type ListRequest struct {
-	Token             model.TokenID
-	Prefix, AfterName string
-	Limit             int
+	Token, TokenFamily model.TokenID
+	Prefix, AfterName  string
+	Limit              int
 	// Labels lists the labels that each repository must have.
 	Labels model.Labels
 	// IncludesRestorable adds one record for each name that only restorable repositories have. It excludes Labels,

@@ -25,7 +25,7 @@ type Target struct {
 	TokenLabel string `msg:"l,omitempty"`
 	// TokenExpiresAt, in Unix milliseconds, bounds the duration of a push. It is 0 for the admin token.
 	TokenExpiresAt int64 `msg:"e,omitempty"`
-	// TokenRepository is set if a repository token reads Name through a grant. It must be readable too.
+	// TokenRepository is set if a repository token uses Name through a grant. It must be readable too.
 	TokenRepository *Target `msg:"h,omitempty"`
 	// IsAuxiliary leaves the call out of the repository's request rate. It is set for monitoring, and
 	// for all but one of the calls that serve a client's request.
@@ -63,6 +63,9 @@ type CreateRequest struct {
 	Landing       model.LandingMode `msg:",omitempty"`
 	// Adoptions names those of DefaultBranch and Format that the client has omitted.
 	Adoptions model.Adoptions `msg:",omitempty"`
+	// Refs, in name order, and ForkPoint are those of actorapi.ForkPointRequest. They need cluster version 5.
+	Refs      []model.Ref `msg:",omitempty"`
+	ForkPoint string      `msg:",omitempty"`
 	// Limits is set for a fork that a repository token makes.
 	Limits *ForkLimits `msg:",omitempty"`
 }
@@ -73,6 +76,8 @@ type ForkLimits struct {
 	TokenExpiresAt int64
 	// ExpiresAt and MaxBytes are those of the parent. Backend.Create sets them.
 	ExpiresAt, MaxBytes int64
+	// Counts, from cluster version 5, has the token's max_forks and those of the tokens from which it was derived, outermost first.
+	Counts []model.ForkCountLimit `msg:",omitempty"`
 }
 
 // Advertisement is what a Git client learns from GET info/refs.

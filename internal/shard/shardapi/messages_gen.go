@@ -964,6 +964,75 @@ func (z *ChangeCall) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CheckTokenCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Shard"
+	o = append(o, 0x82, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	// string "Token"
+	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o, err = z.Token.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Token")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CheckTokenCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shard":
+			bts, err = z.Shard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+		case "Token":
+			bts, err = z.Token.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CheckTokenCall) Msgsize() (s int) {
+	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Token.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CollectCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1454,8 +1523,8 @@ func (z *CreateCall) Msgsize() (s int) {
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.KeepsTags == false {
 		zb0001Len--
@@ -1473,9 +1542,17 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Limits == nil {
+	if z.Refs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.ForkPoint == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40000
+	}
+	if z.Limits == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1585,21 +1662,33 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Refs"
+			o = append(o, 0xa4, 0x52, 0x65, 0x66, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Refs)))
+			for za0002 := range z.Refs {
+				o, err = z.Refs[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Refs", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "ForkPoint"
+			o = append(o, 0xa9, 0x46, 0x6f, 0x72, 0x6b, 0x50, 0x6f, 0x69, 0x6e, 0x74)
+			o = msgp.AppendString(o, z.ForkPoint)
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Limits"
 			o = append(o, 0xa6, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x73)
 			if z.Limits == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 3
-				// string "TokenExpiresAt"
-				o = append(o, 0x83, 0xae, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
-				o = msgp.AppendInt64(o, z.Limits.TokenExpiresAt)
-				// string "ExpiresAt"
-				o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
-				o = msgp.AppendInt64(o, z.Limits.ExpiresAt)
-				// string "MaxBytes"
-				o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
-				o = msgp.AppendInt64(o, z.Limits.MaxBytes)
+				o, err = z.Limits.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Limits")
+					return
+				}
 			}
 		}
 	}
@@ -1761,6 +1850,31 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Adoptions")
 				return
 			}
+		case "Refs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refs")
+				return
+			}
+			if cap(z.Refs) >= int(zb0003) {
+				z.Refs = (z.Refs)[:zb0003]
+			} else {
+				z.Refs = make([]model.Ref, zb0003)
+			}
+			for za0002 := range z.Refs {
+				bts, err = z.Refs[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refs", za0002)
+					return
+				}
+			}
+		case "ForkPoint":
+			z.ForkPoint, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForkPoint")
+				return
+			}
 		case "Limits":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1772,45 +1886,10 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Limits == nil {
 					z.Limits = new(ForkLimits)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Limits.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Limits")
 					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Limits")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "TokenExpiresAt":
-						z.Limits.TokenExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Limits", "TokenExpiresAt")
-							return
-						}
-					case "ExpiresAt":
-						z.Limits.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Limits", "ExpiresAt")
-							return
-						}
-					case "MaxBytes":
-						z.Limits.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Limits", "MaxBytes")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Limits")
-							return
-						}
-					}
 				}
 			}
 		default:
@@ -1843,11 +1922,15 @@ func (z *CreateRequest) Msgsize() (s int) {
 	for za0001 := range z.ReadRepos {
 		s += z.ReadRepos[za0001].Msgsize()
 	}
-	s += 11 + msgp.Uint32Size + 9 + msgp.Int64Size + 8 + z.Landing.Msgsize() + 10 + z.Adoptions.Msgsize() + 7
+	s += 11 + msgp.Uint32Size + 9 + msgp.Int64Size + 8 + z.Landing.Msgsize() + 10 + z.Adoptions.Msgsize() + 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Refs {
+		s += z.Refs[za0002].Msgsize()
+	}
+	s += 10 + msgp.StringPrefixSize + len(z.ForkPoint) + 7
 	if z.Limits == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 15 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size
+		s += z.Limits.Msgsize()
 	}
 	return
 }
@@ -2107,12 +2190,16 @@ func (z *EventsCall) Msgsize() (s int) {
 func (z *FeedCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
+	if z.TokenFamily.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
 	if z.Search == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2129,6 +2216,15 @@ func (z *FeedCall) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Token")
 			return
 		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "TokenFamily"
+			o = append(o, 0xab, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
+			o, err = z.TokenFamily.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenFamily")
+				return
+			}
+		}
 		// string "Start"
 		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
 		o = msgp.AppendUint8(o, uint8(z.Start))
@@ -2139,7 +2235,7 @@ func (z *FeedCall) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cursor")
 			return
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Search"
 			o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x72, 0x63, 0x68)
 			if z.Search == nil {
@@ -2197,6 +2293,12 @@ func (z *FeedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Token.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Token")
+				return
+			}
+		case "TokenFamily":
+			bts, err = z.TokenFamily.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenFamily")
 				return
 			}
 		case "Start":
@@ -2281,7 +2383,7 @@ func (z *FeedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FeedCall) Msgsize() (s int) {
-	s = 1 + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 6 + msgp.Uint8Size + 7 + z.Cursor.Msgsize() + 7
+	s = 1 + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 12 + z.TokenFamily.Msgsize() + 6 + msgp.Uint8Size + 7 + z.Cursor.Msgsize() + 7
 	if z.Search == nil {
 		s += msgp.NilSize
 	} else {
@@ -2680,18 +2782,43 @@ func (z *FetchCall) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ForkLimits) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ForkLimits) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "TokenExpiresAt"
-	o = append(o, 0x83, 0xae, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
-	o = msgp.AppendInt64(o, z.TokenExpiresAt)
-	// string "ExpiresAt"
-	o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
-	o = msgp.AppendInt64(o, z.ExpiresAt)
-	// string "MaxBytes"
-	o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.MaxBytes)
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Counts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "TokenExpiresAt"
+		o = append(o, 0xae, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+		o = msgp.AppendInt64(o, z.TokenExpiresAt)
+		// string "ExpiresAt"
+		o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+		o = msgp.AppendInt64(o, z.ExpiresAt)
+		// string "MaxBytes"
+		o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.MaxBytes)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Counts"
+			o = append(o, 0xa6, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Counts)))
+			for za0001 := range z.Counts {
+				o, err = z.Counts[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Counts", za0001)
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -2731,6 +2858,25 @@ func (z *ForkLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxBytes")
 				return
 			}
+		case "Counts":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts")
+				return
+			}
+			if cap(z.Counts) >= int(zb0002) {
+				z.Counts = (z.Counts)[:zb0002]
+			} else {
+				z.Counts = make([]model.ForkCountLimit, zb0002)
+			}
+			for za0001 := range z.Counts {
+				bts, err = z.Counts[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Counts", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2744,8 +2890,11 @@ func (z *ForkLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ForkLimits) Msgsize() (s int) {
-	s = 1 + 15 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size
+func (z *ForkLimits) Msgsize() (s int) {
+	s = 1 + 15 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Counts {
+		s += z.Counts[za0001].Msgsize()
+	}
 	return
 }
 
@@ -3079,16 +3228,20 @@ func (z *IdempotencyRecordResponse) Msgsize() (s int) {
 func (z *ListCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
+	if z.TokenFamily.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
 	if z.IncludesRestorable == false {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x80
 	}
 	if z.PageSize == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3112,6 +3265,15 @@ func (z *ListCall) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Token")
 			return
 		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "TokenFamily"
+			o = append(o, 0xab, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
+			o, err = z.TokenFamily.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenFamily")
+				return
+			}
+		}
 		// string "Prefix"
 		o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
 		o = msgp.AppendString(o, z.Prefix)
@@ -3128,12 +3290,12 @@ func (z *ListCall) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Limit"
 		o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 		o = msgp.AppendInt(o, z.Limit)
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "IncludesRestorable"
 			o = append(o, 0xb2, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendBool(o, z.IncludesRestorable)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "PageSize"
 			o = append(o, 0xa8, 0x50, 0x61, 0x67, 0x65, 0x53, 0x69, 0x7a, 0x65)
 			o = msgp.AppendInt(o, z.PageSize)
@@ -3183,6 +3345,12 @@ func (z *ListCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Token.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Token")
+				return
+			}
+		case "TokenFamily":
+			bts, err = z.TokenFamily.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenFamily")
 				return
 			}
 		case "Prefix":
@@ -3239,7 +3407,7 @@ func (z *ListCall) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 7 + z.Labels.Msgsize() + 6 + msgp.IntSize + 19 + msgp.BoolSize + 9 + msgp.IntSize
+	s += 6 + z.Token.Msgsize() + 12 + z.TokenFamily.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 7 + z.Labels.Msgsize() + 6 + msgp.IntSize + 19 + msgp.BoolSize + 9 + msgp.IntSize
 	return
 }
 
@@ -3451,12 +3619,19 @@ func (z *ListPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Token"
-	o = append(o, 0x87, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0x88, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o, err = z.Token.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Token")
+		return
+	}
+	// string "TokenFamily"
+	o = append(o, 0xab, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
+	o, err = z.TokenFamily.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TokenFamily")
 		return
 	}
 	// string "Prefix"
@@ -3506,6 +3681,12 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Token.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Token")
+				return
+			}
+		case "TokenFamily":
+			bts, err = z.TokenFamily.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenFamily")
 				return
 			}
 		case "Prefix":
@@ -3558,7 +3739,7 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRequest) Msgsize() (s int) {
-	s = 1 + 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 6 + msgp.IntSize + 7 + z.Labels.Msgsize() + 19 + msgp.BoolSize + 17 + msgp.BoolSize
+	s = 1 + 6 + z.Token.Msgsize() + 12 + z.TokenFamily.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 6 + msgp.IntSize + 7 + z.Labels.Msgsize() + 19 + msgp.BoolSize + 17 + msgp.BoolSize
 	return
 }
 
@@ -4145,6 +4326,104 @@ func (z *PushClient) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z PushClient) Msgsize() (s int) {
 	s = 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PushGrantsCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Token"
+	o = append(o, 0x83, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o, err = z.Token.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Token")
+		return
+	}
+	// string "Repos"
+	o = append(o, 0xa5, 0x52, 0x65, 0x70, 0x6f, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Repos)))
+	for za0001 := range z.Repos {
+		o, err = z.Repos[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repos", za0001)
+			return
+		}
+	}
+	// string "ExpiresAt"
+	o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+	o = msgp.AppendInt64(o, z.ExpiresAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PushGrantsCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Token":
+			bts, err = z.Token.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+		case "Repos":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repos")
+				return
+			}
+			if cap(z.Repos) >= int(zb0002) {
+				z.Repos = (z.Repos)[:zb0002]
+			} else {
+				z.Repos = make([]model.RepoID, zb0002)
+			}
+			for za0001 := range z.Repos {
+				bts, err = z.Repos[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Repos", za0001)
+					return
+				}
+			}
+		case "ExpiresAt":
+			z.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PushGrantsCall) Msgsize() (s int) {
+	s = 1 + 6 + z.Token.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Repos {
+		s += z.Repos[za0001].Msgsize()
+	}
+	s += 10 + msgp.Int64Size
 	return
 }
 
@@ -6053,23 +6332,45 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UsageCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Shard"
-	o = append(o, 0x83, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
-	o, err = z.Shard.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.TokenFamily.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Namespace"
-	o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
-	o = msgp.AppendString(o, z.Namespace)
-	// string "Token"
-	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o, err = z.Token.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Token")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Shard"
+		o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+		o, err = z.Shard.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		// string "Namespace"
+		o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
+		o = msgp.AppendString(o, z.Namespace)
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o, err = z.Token.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "TokenFamily"
+			o = append(o, 0xab, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
+			o, err = z.TokenFamily.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenFamily")
+				return
+			}
+		}
 	}
 	return
 }
@@ -6110,6 +6411,12 @@ func (z *UsageCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Token")
 				return
 			}
+		case "TokenFamily":
+			bts, err = z.TokenFamily.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenFamily")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6124,7 +6431,7 @@ func (z *UsageCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UsageCall) Msgsize() (s int) {
-	s = 1 + 6 + z.Shard.Msgsize() + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize()
+	s = 1 + 6 + z.Shard.Msgsize() + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 12 + z.TokenFamily.Msgsize()
 	return
 }
 

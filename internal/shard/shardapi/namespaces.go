@@ -26,8 +26,10 @@ const (
 type FeedCall struct {
 	Namespace string
 	Token     model.TokenID
-	Start     FeedStart
-	Cursor    model.FeedCursor
+	// TokenFamily is that of Target.
+	TokenFamily model.TokenID `msg:",omitzero"`
+	Start       FeedStart
+	Cursor      model.FeedCursor
 	// Search, from cluster version 4, replaces Start and Cursor. Only an owner sets it.
 	Search *EventSearch `msg:",omitempty"`
 }
@@ -58,6 +60,8 @@ type UsageCall struct {
 	Shard     model.ShardID
 	Namespace string
 	Token     model.TokenID
+	// TokenFamily is that of Target.
+	TokenFamily model.TokenID `msg:",omitzero"`
 }
 
 // FindShard implements Routable.

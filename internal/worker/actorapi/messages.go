@@ -246,6 +246,10 @@ type ForkPointRequest struct {
 	Repo   model.RepoState
 	Ref    string
 	Commit string
+	// Refs, in name order, replaces Ref and Commit. Each names a commit.
+	Refs []model.Ref `msg:",omitempty"`
+	// ForkPoint is empty, or the id of the commit that becomes model.RepoState.ForkPoint.
+	ForkPoint string `msg:",omitempty"`
 	// KeepsTags adds the tags of the commits in that history.
 	KeepsTags bool
 	// ClusterVersion selects the formats of the result.

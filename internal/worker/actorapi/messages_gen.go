@@ -1630,29 +1630,63 @@ func (z *FetchVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ForkPointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Repo"
-	o = append(o, 0x85, 0xa4, 0x52, 0x65, 0x70, 0x6f)
-	o, err = z.Repo.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Repo")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Refs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Ref"
-	o = append(o, 0xa3, 0x52, 0x65, 0x66)
-	o = msgp.AppendString(o, z.Ref)
-	// string "Commit"
-	o = append(o, 0xa6, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74)
-	o = msgp.AppendString(o, z.Commit)
-	// string "KeepsTags"
-	o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x54, 0x61, 0x67, 0x73)
-	o = msgp.AppendBool(o, z.KeepsTags)
-	// string "ClusterVersion"
-	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o, err = z.ClusterVersion.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ClusterVersion")
-		return
+	if z.ForkPoint == "" {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Repo"
+		o = append(o, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+		o, err = z.Repo.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repo")
+			return
+		}
+		// string "Ref"
+		o = append(o, 0xa3, 0x52, 0x65, 0x66)
+		o = msgp.AppendString(o, z.Ref)
+		// string "Commit"
+		o = append(o, 0xa6, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74)
+		o = msgp.AppendString(o, z.Commit)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Refs"
+			o = append(o, 0xa4, 0x52, 0x65, 0x66, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Refs)))
+			for za0001 := range z.Refs {
+				o, err = z.Refs[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Refs", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "ForkPoint"
+			o = append(o, 0xa9, 0x46, 0x6f, 0x72, 0x6b, 0x50, 0x6f, 0x69, 0x6e, 0x74)
+			o = msgp.AppendString(o, z.ForkPoint)
+		}
+		// string "KeepsTags"
+		o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x54, 0x61, 0x67, 0x73)
+		o = msgp.AppendBool(o, z.KeepsTags)
+		// string "ClusterVersion"
+		o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.ClusterVersion.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterVersion")
+			return
+		}
 	}
 	return
 }
@@ -1693,6 +1727,31 @@ func (z *ForkPointRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Commit")
 				return
 			}
+		case "Refs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refs")
+				return
+			}
+			if cap(z.Refs) >= int(zb0002) {
+				z.Refs = (z.Refs)[:zb0002]
+			} else {
+				z.Refs = make([]model.Ref, zb0002)
+			}
+			for za0001 := range z.Refs {
+				bts, err = z.Refs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refs", za0001)
+					return
+				}
+			}
+		case "ForkPoint":
+			z.ForkPoint, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForkPoint")
+				return
+			}
 		case "KeepsTags":
 			z.KeepsTags, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1719,7 +1778,11 @@ func (z *ForkPointRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ForkPointRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 4 + msgp.StringPrefixSize + len(z.Ref) + 7 + msgp.StringPrefixSize + len(z.Commit) + 10 + msgp.BoolSize + 15 + z.ClusterVersion.Msgsize()
+	s = 1 + 5 + z.Repo.Msgsize() + 4 + msgp.StringPrefixSize + len(z.Ref) + 7 + msgp.StringPrefixSize + len(z.Commit) + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Refs {
+		s += z.Refs[za0001].Msgsize()
+	}
+	s += 10 + msgp.StringPrefixSize + len(z.ForkPoint) + 10 + msgp.BoolSize + 15 + z.ClusterVersion.Msgsize()
 	return
 }
 

@@ -172,7 +172,7 @@ func (l Leader) readFeed(ctx context.Context, call *shardapi.FeedCall) (*shardap
 func (l Leader) readFeedPage(ctx context.Context, call *shardapi.FeedCall) (*shardapi.FeedPage, error) {
 	page := new(shardapi.FeedPage)
 	return page, l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		if err := cmp.Or(kernel.CheckToken(c, call.Token), c.CheckFeedCursor(call.Namespace, call.Cursor)); err != nil {
+		if err := cmp.Or(kernel.CheckTokenAndFamily(c, call.Token, call.TokenFamily), c.CheckFeedCursor(call.Namespace, call.Cursor)); err != nil {
 			return err
 		}
 		_, page.Next = c.GetFeedBounds(call.Namespace)
@@ -214,7 +214,7 @@ func (l Leader) startFeed(ctx context.Context, call *shardapi.FeedCall) (*sharda
 		case shardapi.StartNow:
 			page.Next = newest
 		}
-		return cmp.Or(kernel.CheckToken(c, call.Token), c.CheckFeedCursor(call.Namespace, page.Next))
+		return cmp.Or(kernel.CheckTokenAndFamily(c, call.Token, call.TokenFamily), c.CheckFeedCursor(call.Namespace, page.Next))
 	})
 	if err != nil || call.Start != shardapi.StartNow {
 		return page, err

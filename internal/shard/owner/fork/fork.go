@@ -49,11 +49,12 @@ func (l Leader) CreateFork(ctx context.Context, call *shardapi.CreateCall, repos
 	l.Config.Chunks.Prefetch(pinned.Prefetch)
 
 	finish := &catalog.FinishFork{Repo: id, Pin: pinned.Pin}
-	if request.Ref != "" || request.Commit != "" {
+	if request.Ref != "" || request.Commit != "" || len(request.Refs) > 0 {
 		state := model.RepoState{ID: id, Format: finish.Pin.Format, DefaultBranch: finish.Pin.DefaultBranch, Lineage: finish.Pin.Lineage}
 		state.Namespace = repository.GetActorState().Namespace
 		point, err := kernel.CallActor(ctx, l.Leader, id, actorapi.ResolveForkPoint, &actorapi.ForkPointRequest{
-			Repo: state, Ref: request.Ref, Commit: request.Commit, KeepsTags: request.KeepsTags, ClusterVersion: l.Config.Directory.GetClusterVersion(),
+			Repo: state, Ref: request.Ref, Commit: request.Commit, KeepsTags: request.KeepsTags,
+			Refs: request.Refs, ForkPoint: request.ForkPoint, ClusterVersion: l.Config.Directory.GetClusterVersion(),
 		})
 		if err != nil {
 			return nil, err
@@ -63,6 +64,9 @@ func (l Leader) CreateFork(ctx context.Context, call *shardapi.CreateCall, repos
 		if point.Change.ForkPoint != nil { // The fork starts with its default branch.
 			finish.Pin.Adoptions = 0
 		}
+	}
+	if err := l.sendCharge(ctx, repository, false); err != nil {
+		return nil, err
 	}
 	command := &catalog.Command{Time: repository.CreatedAt, FinishFork: finish, Audit: request.Target.Audit}
 	return l.ProposeAttempt(l.RequireToken(command, &request.Target), call.Attempt, request.Idempotency)

@@ -79,8 +79,13 @@ func (l Leader) finalizeBatch(batch []*model.Repository, failedShards *sync.Map)
 func (l Leader) finalizeRepository(repository *model.Repository) error {
 	id := repository.State.ID
 	if repository.Phase == model.PendingFork {
-		_, err := l.Propose(&catalog.Command{AbortFork: &id})
-		return err
+		return l.abortFork(repository)
+	}
+	// A fork that expired while it was pending has not been refunded.
+	if charge := repository.ForkCharge; charge != nil && !charge.IsCancelled {
+		if err := l.sendCharge(l.Context, repository, true); err != nil {
+			return err
+		}
 	}
 	l.Config.Workers.Evict(id)
 	for _, pinned := range ListPinnedRepos(repository) {

@@ -99,6 +99,13 @@ type TokenIssuanceCall struct{ Derivation catalog.TokenIssuance }
 
 func (c *TokenIssuanceCall) FindShard(int) model.ShardID { return c.Derivation.Issuer.Shard() }
 
+// ChargeMethod needs cluster version 5.
+var ChargeMethod = transport.NewMethod[ChargeCall, actorapi.Empty](123).WithTimeout(transport.ShortTimeout)
+
+type ChargeCall struct{ Command catalog.ChargeFork }
+
+func (c *ChargeCall) FindShard(int) model.ShardID { return c.Command.Charge.Limits[0].Token.Shard() }
+
 type PinCall struct{ Key catalog.PinKey }
 
 func (c *PinCall) FindShard(int) model.ShardID { return c.Key.Parent.Shard() }

@@ -60,6 +60,7 @@ func NewService(node *kernel.Node, extents *extents.Service) *Service {
 // RegisterMethods serves the calls of the feature.
 func (s *Service) RegisterMethods() {
 	kernel.Handle(s.Feature, RecordTokenIssuanceMethod, Leader.recordTokenIssuance)
+	kernel.Handle(s.Feature, ChargeMethod, Leader.chargeFork)
 	kernel.Handle(s.Feature, DescribeAncestorMethod, Leader.DescribeAncestor)
 	kernel.Handle(s.Feature, RequestReviewMethod, Leader.requestReview)
 	kernel.Handle(s.Feature, visitRetainingMethod, Leader.visitRetainingForks)

@@ -14,12 +14,17 @@ var ErrRestoringRevocations = status.Errorf(status.Unavailable, "the revocations
 
 // CheckTargetToken fails if the token of target was revoked, by itself or with its family.
 func CheckTargetToken(c *catalog.Catalog, target *shardapi.Target) error {
-	if err := CheckToken(c, target.TokenID); err != nil {
+	return CheckTokenAndFamily(c, target.TokenID, target.TokenFamily)
+}
+
+// CheckTokenAndFamily is CheckTargetToken for a call without a target. A namespace token can have a family too.
+func CheckTokenAndFamily(c *catalog.Catalog, token, family model.TokenID) error {
+	if err := CheckToken(c, token); err != nil {
 		return err
 	}
-	err := CheckToken(c, target.TokenFamily)
+	err := CheckToken(c, family)
 	if status.GetCode(err) == status.Unauthenticated {
-		return status.Errorf(status.Unauthenticated, "token %s was revoked with the namespace token from which it was derived", target.TokenID)
+		return status.Errorf(status.Unauthenticated, "token %s was revoked with the namespace token from which it was derived", token)
 	}
 	return err
 }
@@ -45,7 +50,7 @@ func CheckToken(c *catalog.Catalog, token model.TokenID) error {
 	return nil
 }
 
-// CheckTokenRepository fails if a repository token that reads another repository has been revoked, which
+// CheckTokenRepository fails if a repository token that uses another repository has been revoked, which
 // only the shard of its own repository records, or if its own repository is gone. If another repository
 // token passed the grant on by forking, the repository of that token must exist too.
 func (l Leader) CheckTokenRepository(ctx context.Context, target *shardapi.Target) error {
@@ -53,7 +58,7 @@ func (l Leader) CheckTokenRepository(ctx context.Context, target *shardapi.Targe
 	for home := target.TokenRepository; home != nil; {
 		record, err := l.Router.Get(ctx, *home)
 		if code := status.GetCode(err); code == status.NotFound || code == status.Forbidden {
-			return status.Errorf(status.Forbidden, "the token no longer reads %s, because the grant belongs to repository %s, which was deleted", target.Name, home.Name)
+			return status.Errorf(status.Forbidden, "the token no longer opens %s, because the grant belongs to repository %s, which was deleted", target.Name, home.Name)
 		}
 		if err != nil {
 			return err

@@ -25,6 +25,9 @@ func (l Leader) CommitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 	if err := l.checkPushGracePeriod(&request.Target); err != nil {
 		return nil, err
 	}
+	if err := l.CheckTokenRepository(ctx, &request.Target); err != nil {
+		return nil, err
+	}
 	var repository *model.Repository
 	admit := func(c *catalog.Catalog) (err error) {
 		if repository, err = kernel.FindTarget(c, &request.Target); err != nil {

@@ -56,7 +56,7 @@ func (s *Service) listRepositories(ctx context.Context, host *multiraft.Host, ca
 func (l Leader) readPage(call *shardapi.ListCall, lastName string) (page shardapi.Repositories, err error) {
 	err = l.Replica.ViewCatalog(func(c *catalog.Catalog) error {
 		page = listRecords(c, call, lastName)
-		return kernel.CheckToken(c, call.Token)
+		return kernel.CheckTokenAndFamily(c, call.Token, call.TokenFamily)
 	})
 	return page, err
 }

@@ -43,7 +43,7 @@ func (l Leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 		repository.TokenKeyID = request.TokenKeyID
 	}
 	if l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
-		repository.State.Adoptions = request.Adoptions
+		repository.State.Adoptions, repository.HasDefaultMaxForks = request.Adoptions, request.Parent != nil
 	}
 	if request.Limits != nil {
 		l.service.limitFork(repository, request.Limits)
@@ -59,6 +59,9 @@ func (s *Service) limitFork(fork *model.Repository, limits *shardapi.ForkLimits)
 	fork.ExpiresAt = chooseStricterLimit(fork.ExpiresAt, limits.ExpiresAt)
 	if fork.MaxBytes == 0 || fork.MaxBytes > cmp.Or(limits.MaxBytes, s.Config.MaxRepositoryBytes) {
 		fork.MaxBytes = limits.MaxBytes
+	}
+	if len(limits.Counts) > 0 {
+		fork.ForkCharge = &model.ForkCharge{Limits: limits.Counts, ExpiresAt: limits.TokenExpiresAt}
 	}
 	fork.IsSelfProtected = fork.IsProtected() && !fork.CreatedBy.IsZero()
 }

@@ -62,6 +62,8 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	kernel.Handle(s.Feature, shardapi.Resolve, Leader.resolveAttempt)
 	kernel.Handle(s.Feature, shardapi.AppendAudit, Leader.appendAudit)
 	kernel.Handle(s.Feature, shardapi.GetUsage, Leader.getUsage)
+	kernel.Handle(s.Feature, shardapi.CheckToken, Leader.checkToken)
+	kernel.Handle(s.Feature, shardapi.RecordPushGrants, Leader.recordPushGrants)
 	kernel.Handle(s.Feature, shardapi.RevokeToken, Leader.revokeToken)
 	kernel.Handle(s.Feature, shardapi.IdempotencyRecord, Leader.ExchangeIdempotencyRecord)
 	s.handleAuditReads(host)

@@ -10,14 +10,16 @@ import (
 
 const DerivedTokenPageSize = 1024
 
-func (l Leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
+func (l Leader) revokeToken(ctx context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
 	revocation := &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt, KeepsDerived: call.KeepsDerived, FailsIfKept: call.FailsIfKept}
 	command := &catalog.Command{Revoke: revocation}
 	if call.AuditShard == l.ShardID {
 		command.Audit = call.Audit
 	}
-	_, err := l.Propose(command)
-	return nil, err
+	if _, err := l.Propose(command); err != nil {
+		return nil, err
+	}
+	return nil, l.forwardRevocation(ctx, call)
 }
 
 func (l Leader) listDerivedTokens(ctx context.Context, call *shardapi.DerivedTokensCall) (*shardapi.TokenIDs, error) {

@@ -21,7 +21,7 @@ const (
 )
 
 func (l Leader) getUsage(ctx context.Context, call *shardapi.UsageCall) (*shardapi.Usage, error) {
-	if err := l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error { return kernel.CheckToken(c, call.Token) }); err != nil {
+	if err := l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error { return kernel.CheckTokenAndFamily(c, call.Token, call.TokenFamily) }); err != nil {
 		return nil, err
 	}
 	usage := new(shardapi.Usage)
