@@ -71,6 +71,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Lost and misleading responses](design/lost-responses.md)
 - [Lost voters](design/lost-voters.md)
 - [Node memory of a push with 50,000 refs](design/many-refs.md)
+- [Counting the forks of a token](design/max-forks.md)
 - [Finding guards that no test needs](design/mutation-testing.md)
 - [The feed of a namespace](design/namespace-feed.md)
 - [New deltas](design/new-deltas.md)
