@@ -44,6 +44,7 @@ func (r *Replica) sendHeartbeatOrSleep() (isAsleep bool) {
 	if r.trySleep() {
 		return true
 	}
+	r.listAsAwake()
 	r.visitMembers(func(p *peer) { p.isShared = true })
 	if l == nil && r.leader != 0 {
 		n.addMessage(r.leader, messageSupport, r.shard, r.log.term, r.snapshot.minimumIndex).isShared = true
@@ -74,7 +75,7 @@ func (n *Node) handleHeartbeat(from *peer, flags uint64, expectsHeartbeats, canL
 	from.sleep.remoteDigest = uint32(flags >> heartbeatDigestShift)
 	n.updateCondition(from)
 	omitsSleepers := flags&heartbeatOmitsSleepers != 0
-	for _, r := range n.awakeReplicas {
+	for _, r := range from.sleep.awakeReplicas {
 		if r.processReady(); r.leadership != nil && omitsSleepers {
 			if f := r.findFollower(from.id); f != nil && f.supportSequence != from.receivedSequence {
 				r.handleSupport(from, r.log.term, 0)

@@ -104,6 +104,9 @@ func (n *Node) StopReplica(r *Replica) {
 	delete(n.replicasByShard, r.shard)
 	isStopped := func(other *Replica) bool { return other == r }
 	n.replicas, n.awakeReplicas = slices.DeleteFunc(n.replicas, isStopped), slices.DeleteFunc(n.awakeReplicas, isStopped)
+	for _, p := range r.sleep.peers {
+		p.sleep.awakeReplicas = slices.DeleteFunc(p.sleep.awakeReplicas, isStopped)
+	}
 }
 
 // ForgetReplica records that the stopped replica of shard has been destroyed.

@@ -39,6 +39,9 @@ type peerSleepState struct {
 	digest, sleepingDigest, remoteDigest uint32
 	// sleeperCount sleeping replicas lead or follow the peer, and memberCount have it as a member.
 	sleeperCount, memberCount int
+	// awakeReplicas led or followed the peer at the last heartbeat, and did not sleep or have woken since.
+	// One whose leader or members change is listed from the next heartbeat on.
+	awakeReplicas []*Replica
 	// neededOffset is the first offset that a leader needed for the silent peer when it fell asleep.
 	neededOffset uint64
 }
@@ -77,6 +80,8 @@ func (r *Replica) appendClaimPeers(peers []*peer) []*peer {
 func (n *Node) updateDigests() {
 	for _, p := range n.peers {
 		p.sleep.digest = p.sleep.sleepingDigest
+		clear(p.sleep.awakeReplicas)
+		p.sleep.awakeReplicas = p.sleep.awakeReplicas[:0]
 	}
 	for _, r := range n.awakeReplicas {
 		r.sleep.digest, r.sleep.peers = r.computeDigest(), r.appendClaimPeers(r.sleep.peers[:0])
@@ -181,6 +186,14 @@ func (r *Replica) wake() {
 		r.checkpoint.savedTick = r.node.now
 	}
 	r.node.awakeReplicas = append(r.node.awakeReplicas, r)
+	r.listAsAwake()
+}
+
+// listAsAwake lets the heartbeats of the replica's peers visit it.
+func (r *Replica) listAsAwake() {
+	for _, p := range r.sleep.peers {
+		p.sleep.awakeReplicas = append(p.sleep.awakeReplicas, r)
+	}
 }
 
 // creditSupports gives a sleeping leader the supports that the heartbeats of its followers stood for.
