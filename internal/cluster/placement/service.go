@@ -160,8 +160,8 @@ func Start(config Config) *Service {
 	recordRequestMethod.Handle(mux, s.handleRecordRequest)
 
 	s.Directory.recordAnnouncement(s.Identity)
-	s.tasks.Go(func() { s.runLoop(ctx, s.Receiver.nodeSignal, s.runNodeRound) })
-	s.tasks.Go(func() { s.runLoop(ctx, s.leaderSignal, s.runLeaderRound) })
+	s.tasks.Go(func() { s.runLoop(ctx, s.Receiver.nodeSignal, s.runNodeRound, s.countLedMoves) })
+	s.tasks.Go(func() { s.runLoop(ctx, s.leaderSignal, s.runLeaderRound, func() int { return 0 }) })
 	s.tasks.Go(func() { s.runKeyLeaseExtension(ctx) })
 	go s.Directory.clock.Run(ctx, s.isSoleVoter) // Close does not wait for a sample.
 	s.tasks.Go(func() { s.runRecoveryExchange(ctx) })

@@ -84,3 +84,13 @@ func (s *Service) iterateUnsettledLocalShards(yield func(*plan.Shard) bool) {
 		}
 	}
 }
+
+// countLedMoves returns the number of moving shards that this node leads.
+func (s *Service) countLedMoves() (count int) {
+	for shard := range s.iterateUnsettledLocalShards {
+		if group := s.Host.GetGroup(shard.ID); shard.IsMoving() && group != nil && isServingLeader(group) {
+			count++
+		}
+	}
+	return count
+}
