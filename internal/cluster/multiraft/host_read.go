@@ -35,3 +35,12 @@ func (h *Host) GetTermReport(shard model.ShardID) model.TermReport {
 	}
 	return model.TermReport{}
 }
+
+// IsConfirmedBy reports whether ConfirmWithTermReport would succeed without a read round. It does not wake the group.
+func (g *Group) IsConfirmedBy(termReport model.TermReport) bool {
+	readIndex, hasQuorum := g.replica.FindReadIndex(termReport)
+	return hasQuorum && g.application.applied.Load() >= readIndex
+}
+
+// GetTermVersion is core.Node.GetTermVersion.
+func (h *Host) GetTermVersion() uint64 { return h.node.GetTermVersion() }

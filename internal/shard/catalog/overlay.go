@@ -32,6 +32,7 @@ type overlay struct {
 	// sortedRows has the elements of rows that are not deleted, in key order.
 	sortedRows *btree.BTreeG[*dirtyRow]
 	shadowed   *shadowedRanges
+	nameGaps   *nameGaps
 	// storedRows caches rows of the Store. It has no key of rows, so a checkpoint changes none of them.
 	// Reads do not reorder it, which would cost more cache misses than the lookup.
 	storedRows *lru.Cache[string, any]
@@ -56,7 +57,8 @@ type rowPointer[T any] interface {
 func newOverlay(store Store, applied uint64) overlay {
 	storedRows, _ := lru.New[string, any](cachedRowCount) // Fails only for a size below 1.
 	return overlay{
-		store: store, rows: map[string]*dirtyRow{}, storedRows: storedRows, shadowed: newShadowedRanges(), applied: applied, captured: applied,
+		store: store, rows: map[string]*dirtyRow{}, storedRows: storedRows, shadowed: newShadowedRanges(), nameGaps: new(nameGaps),
+		applied: applied, captured: applied,
 		sortedRows: btree.NewG(16, func(a, b *dirtyRow) bool { return a.key < b.key }),
 	}
 }
@@ -73,6 +75,7 @@ func (o *overlay) putRow(key string, value msgp.Marshaler) { o.writeRow(key, val
 func (o *overlay) removeRow(key string) { o.writeRow(key, nil, 0) }
 
 func (o *overlay) writeRow(key string, value msgp.Marshaler, insertedAt uint64) {
+	o.nameGaps.invalidateKey(key, value != nil)
 	row := o.rows[key]
 	if row == nil {
 		row = &dirtyRow{key: key, insertedAt: insertedAt}

@@ -34,6 +34,7 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 	listRefs := &shardapi.FetchCall{Target: target, ProtocolV2: true, Body: []byte("0014command=ls-refs\n0000")}
 	requireCall(n, shardapi.Fetch, fetch)
 	requireCall(n, shardapi.Fetch, listRefs)
+	requireCall(n, shardapi.List, &shardapi.ListCall{Shards: []model.ShardID{1}, Limit: 9})
 	l := n.waitForLeader(1)
 	ctx, cancel := context.WithCancel(t.Context())
 

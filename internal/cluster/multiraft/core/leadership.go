@@ -53,7 +53,7 @@ func (r *Replica) endLeadership() {
 	r.stopDeferral()
 	ended := r.leadership
 	r.leadership = nil
-	r.publishedLeadership.Store(nil)
+	r.publishLeadership(nil)
 	r.node.RequestHeartbeat()
 	r.application.SetLeader(ended.transferee, 0)
 	for _, pending := range ended.proposals {
@@ -80,7 +80,7 @@ func (r *Replica) updateFollowers() {
 		followers = append(followers, f)
 	}
 	r.leadership.followers, r.leadership.exemptedVoter = followers, 0
-	r.publishedLeadership.Store(&publishedLeadership{r.leadership.term, r.leadership.firstIndex, r.dispatched.Voters})
+	r.publishLeadership(&publishedLeadership{r.leadership.term, r.leadership.firstIndex, r.dispatched.Voters})
 }
 
 func (r *Replica) findFollower(node model.NodeID) *follower {

@@ -3,16 +3,18 @@ package core
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"gitfleet/internal/model"
 )
 
 // Node holds the replicas of one node. It is not safe for concurrent use.
 type Node struct {
-	config Config
-	random *rand.Rand
-	bootID uint64
-	log    sharedLog
+	config      Config
+	random      *rand.Rand
+	bootID      uint64
+	termVersion atomic.Uint64
+	log         sharedLog
 	// now counts ticks. It starts high enough that tick 0 is beyond every timeout.
 	now uint64
 
@@ -69,6 +71,7 @@ func NewNode(config Config) *Node {
 		tombstones:      config.Replay.tombstones,
 	}
 	n.bootID = n.random.Uint64() | 1
+	n.termVersion.Store(n.bootID)
 	n.lastSyncTick, n.compaction.lastEntryTick = n.now, n.now
 	return n
 }

@@ -47,6 +47,21 @@ func (r *Replica) GetTermReport() model.TermReport {
 	return model.TermReport{Node: r.node.config.Self, Term: r.reportedTerm.Load()}
 }
 
+// GetTermVersion returns a number that changes whenever a result of GetTermReport or FindReadIndex may have changed
+// on this node, except for the index. It does so before that change has an effect, and starts at a random value.
+// It is safe for concurrent use.
+func (n *Node) GetTermVersion() uint64 { return n.termVersion.Load() }
+
+func (r *Replica) publishTerm(term uint64) {
+	r.reportedTerm.Store(term)
+	r.node.termVersion.Add(1)
+}
+
+func (r *Replica) publishLeadership(published *publishedLeadership) {
+	r.publishedLeadership.Store(published)
+	r.node.termVersion.Add(1)
+}
+
 // publishedLeadership is the immutable part of a leader's state that other goroutines see. It is replaced
 // before a change of the membership has any effect, and removed before a vote in a later term is sent.
 type publishedLeadership struct {

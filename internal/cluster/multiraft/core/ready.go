@@ -65,7 +65,7 @@ func (r *Replica) writeLog(entries []*raftpb.Entry, state *raftpb.HardState) {
 	commit := max(r.log.commit, state.GetCommit())
 	if state != nil && (state.GetTerm() != r.log.term || state.GetVote() != r.log.vote) {
 		r.log.term, r.log.vote = state.GetTerm(), state.GetVote()
-		r.reportedTerm.Store(r.log.term)
+		r.publishTerm(r.log.term)
 		r.log.writeState()
 	}
 	for _, entry := range entries {

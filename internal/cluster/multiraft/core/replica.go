@@ -133,7 +133,7 @@ func (r *Replica) close() {
 func (r *Replica) stopRaft() {
 	r.wake()
 	r.raft, r.heldResponses, r.applyResponses = nil, nil, nil
-	r.reportedTerm.Store(0)
+	r.publishTerm(0)
 	r.setLeader(0)
 }
 
@@ -142,7 +142,7 @@ func (r *Replica) restartRaft() {
 	r.stopRaft()
 	if !r.isClosed && !r.snapshot.isInstalling && !r.isAwaitingReports() {
 		r.raft = newRawNode(r)
-		r.reportedTerm.Store(r.log.term)
+		r.publishTerm(r.log.term)
 		r.markStepped()
 		r.scheduleFirstCampaign()
 	}

@@ -21,3 +21,13 @@ var GetRecoveryMethod = transport.NewMethod[ShardCall, catalog.PinRebuild](180)
 type ShardCall struct{ Shard model.ShardID }
 
 func (c *ShardCall) FindShard(int) model.ShardID { return c.Shard }
+
+type termListCall struct{ Shards []model.ShardID }
+
+// termList has the model.TermReport of Node for each shard of a termListCall.
+// Version is the multiraft.Host.GetTermVersion before them.
+type termList struct {
+	Version uint64
+	Node    model.NodeID
+	Terms   []uint64
+}

@@ -4,6 +4,7 @@
 package kernel
 
 import (
+	"sync/atomic"
 	"time"
 
 	"gitfleet/internal/cluster/clock"
@@ -52,6 +53,7 @@ type Node struct {
 	// openFeatures has a function for each Feature, which returns its element of Shard.bindings.
 	openFeatures []func(*Shard) any
 	requests     requestCounter
+	confirmedSet atomic.Pointer[LeaderSet]
 }
 
 // NewNode returns a Node without features and shards.
@@ -64,6 +66,7 @@ func (n *Node) RegisterMethods(host *multiraft.Host) {
 	mux := n.Config.Network.Mux()
 	shardapi.GetTermReport.HandleInline(mux, func(call *shardapi.TermReportCall) *model.TermReport { return new(host.GetTermReport(call.Shard)) })
 	shardapi.ListHotRepositories.Handle(mux, n.requests.listHighestRates)
+	handleTermLists(mux, host)
 	router.HandleBroadcasts(n.Config.Network)
 }
 
@@ -81,17 +84,17 @@ func (n *Node) GetShardLeader(shard model.ShardID) (Leader, error) {
 	return n.FindLeader(func(int) model.ShardID { return shard })
 }
 
-// FindLeaders returns the leader and the group of each of shards. It fails unless this node leads them all.
-func (n *Node) FindLeaders(shards []model.ShardID) ([]Leader, []*multiraft.Group, error) {
-	leaders, groups := make([]Leader, len(shards)), make([]*multiraft.Group, len(shards))
+// FindLeaders returns the leader of each of shards. It fails unless this node leads them all.
+func (n *Node) FindLeaders(shards []model.ShardID) ([]Leader, error) {
+	leaders := make([]Leader, len(shards))
 	for index, shard := range shards {
 		l, err := n.GetShardLeader(shard)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		leaders[index], groups[index] = l, l.Group
+		leaders[index] = l
 	}
-	return leaders, groups, nil
+	return leaders, nil
 }
 
 func (n *Node) findLeaderOfAnyEpoch(findShard func(shardCount int) model.ShardID) (Leader, error) {

@@ -22,7 +22,7 @@ func (s *Service) handleAuditReads(host *multiraft.Host) {
 
 // readAudit merges the records of call.Shards. It fails unless this node leads them all.
 func (s *Service) readAudit(ctx context.Context, host *multiraft.Host, call *shardapi.ReadAuditCall) (*shardapi.AuditPage, error) {
-	leaders, groups, err := s.FindLeaders(call.Shards)
+	leaders, err := s.FindLeaders(call.Shards)
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +30,7 @@ func (s *Service) readAudit(ctx context.Context, host *multiraft.Host, call *sha
 	if err := kernel.SealAuditLogs(leaders, call.Until.Sequence); err != nil {
 		return nil, err
 	}
-	if err := host.ConfirmLeaderships(ctx, groups); err != nil {
+	if _, err := s.ConfirmLeaders(ctx, host, leaders); err != nil {
 		return nil, err
 	}
 	page, until := new(shardapi.AuditPage), call.Until

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"container/heap"
 	"context"
 	"slices"
 	"strings"
@@ -28,24 +29,25 @@ func (s *Service) handleListCalls(host *multiraft.Host) {
 }
 
 // listRepositories concatenates the pages of the shards of call. It fails unless this node leads them all.
+// It reads the shards in the order of their next names, until the rest cannot change the first call.PageSize results.
 func (s *Service) listRepositories(ctx context.Context, host *multiraft.Host, call *shardapi.ListCall) (*shardapi.Repositories, error) {
-	leaders, groups, err := s.FindLeaders(call.Shards)
+	set, err := s.ConfirmShards(ctx, host, call.Shards)
 	if err != nil {
 		return nil, err
 	}
-	if err := host.ConfirmLeaderships(ctx, groups); err != nil {
+	sources, err := s.listBounds.findSources(set, call)
+	if err != nil {
 		return nil, err
 	}
 	var repositories shardapi.Repositories
 	var lastName string
-	for _, l := range leaders {
-		page, err := s.Bind(l).readPage(call, lastName)
+	for heap.Init(&sources); len(sources) > 0 && (lastName == "" || sources[0].bound <= lastName); {
+		page, err := readPage(&set.Leaders[heap.Pop(&sources).(listSource).leaderIndex], call, lastName)
 		if err != nil {
 			return nil, err
 		}
 		repositories = append(repositories, page...)
-		// Otherwise each of thousands of shards would be read, and sent, up to call.Limit.
-		if call.PageSize > 0 && !call.IncludesRestorable && len(repositories) > call.PageSize+call.PageSize/2 {
+		if call.PageSize > 0 && !call.IncludesRestorable && len(repositories) > call.PageSize+call.PageSize/8 {
 			slices.SortFunc(repositories, func(a, b *model.Repository) int { return strings.Compare(a.Name, b.Name) })
 			repositories, lastName = repositories[:call.PageSize], repositories[call.PageSize-1].Name
 		}
@@ -53,7 +55,7 @@ func (s *Service) listRepositories(ctx context.Context, host *multiraft.Host, ca
 	return &repositories, nil
 }
 
-func (l Leader) readPage(call *shardapi.ListCall, lastName string) (page shardapi.Repositories, err error) {
+func readPage(l *kernel.Leader, call *shardapi.ListCall, lastName string) (page shardapi.Repositories, err error) {
 	err = l.Replica.ViewCatalog(func(c *catalog.Catalog) error {
 		page = listRecords(c, call, lastName)
 		return kernel.CheckTokenAndFamily(c, call.Token, call.TokenFamily)

@@ -16,8 +16,9 @@ import (
 // Service is the feature on one node.
 type Service struct {
 	kernel.Feature[Leader]
-	feed *feed.Service
-	fork *fork.Service
+	feed       *feed.Service
+	fork       *fork.Service
+	listBounds listBounds
 }
 
 // Leader is a kernel.Leader with the state of this feature.
