@@ -67,6 +67,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A fair limiter for busy repositories](design/limiter-fairness.md)
 - [One limiter](design/limiter.md)
 - [Link failures](design/link-failures.md)
+- [Listings that do not visit every shard](design/listing-bounds.md)
 - [Independent check of commit 963a109](design/liveness-branch.md)
 - [Lost and misleading responses](design/lost-responses.md)
 - [Lost voters](design/lost-voters.md)
