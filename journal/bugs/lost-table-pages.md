@@ -18,7 +18,10 @@ A store costs one more load and addition, and an array in a file one more pass w
 The sum covers all tables of a fetch, and the lookup rows, commit links, delta lists and tree heights of an index. The rows of a derived pack are now an ordinary read-only buffer.
 With the fix, the same 8 runs all succeeded, 6 of them with a cleared page.
 
-## Open
+## The remaining tables
 
-The ids, entries and commits of a new index, the stack of its generations, the edges of the depth check and the table of a merge have no sum. The kernel's error covers them, and an
-index and a merge are checked for records that are zeros. Other changes by a device that reports nothing are not detected. `TestBuffer_MapWritable_missesALaterSilentChange` has the expected failure.
+The ids, entries and commits of a new index, the stack of its generations, the edges of the depth check and the table of a merge had no sum at first.
+Two scans looked for records of zeros instead, and missed a flipped bit. Now no unchecked writable mapping exists: `MapWritable` adds up its content as 64-bit words
+before it verifies the block checksums, and `Overwrite` adjusts that sum. Both scans are deleted. `TestBuffer_MapWritable_detectsALaterSilentChange` failed before.
+
+A buffer in memory, which is every buffer of a small push, has no sum and pays one branch for each write. A sum misses two changes that cancel, such as swapped pages.

@@ -24,7 +24,7 @@ of indexing, merging and fetching, the gateway's buffered requests and responses
 - `support/tempfile` keeps a CRC-32C for each 32 KiB in memory, and is the only way to create such a file. A read returns no unverified byte.
 - `git/spill` verifies a mapped file when it is released. Tables that are modified in place are verified when they are mapped, and after that
   by the kernel's error. For a device that reports nothing, a repack also counts the rows of its table, and a new index is checked for records that are zeros.
-  Most tables have since got [a sum of their values](lost-table-pages.md).
+  All tables have since got [a sum of their values](lost-table-pages.md).
 - Damage belongs to the process. `Host.VerifyReads` already preceded every result, for mapped indexes. It ends the worker, which discards
   the caches, and the node repeats the call. So a brief fault costs a repetition, a lasting one gives 503, and no caller can report it as an invalid pack.
 - A repack also hashes what it rebuilds, because that replaces the only other form of the object. This covers a wrong cache entry or a bug too.

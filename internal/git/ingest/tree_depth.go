@@ -136,17 +136,18 @@ func (c *depthChecker) propagateHeights() error {
 	blocked := newPositionSet(c.index)
 	for range maxPassCount {
 		clear(blocked)
-		remaining := edges[:0]
+		remainingBytes := 0
 		for edge := range slices.Chunk(edges, edgeBytes) {
 			source, target := binary.LittleEndian.Uint32(edge), binary.LittleEndian.Uint32(edge[positionBytes:])
 			if c.pending.contains(target) {
 				blocked.add(source)
-				remaining = append(remaining, edge...)
+				c.edges.Overwrite(edges[remainingBytes:], edge)
+				remainingBytes += edgeBytes
 			} else {
 				c.raiseHeight(source, int(c.heights[target])+1)
 			}
 		}
-		edges = remaining
+		edges = edges[:remainingBytes]
 		if c.completeTrees(blocked) == 0 {
 			break
 		}

@@ -84,7 +84,7 @@ func (b *IndexBuilder) Finish(endOffset int64, older History) (*Index, error) {
 // mapEntries ends Add and makes the ids and entries of b.index accessible.
 func (b *IndexBuilder) mapEntries(endOffset int64) error {
 	var idsErr, entriesErr error
-	b.index.endOffset = endOffset
+	b.index.endOffset, b.index.entriesBuffer = endOffset, b.entries
 	b.index.ids, idsErr = b.ids.MapWritable()
 	b.index.entries, entriesErr = b.entries.MapWritable()
 	return cmp.Or(idsErr, entriesErr)

@@ -50,13 +50,14 @@ func (b *IndexBuilder) buildGraph(older History) error {
 		links = b.encodeCommit(commits, commit, links)
 	}
 	linksBuffer.Release()
+	b.index.commitsBuffer = commits
 	if b.index.commits, err = commits.MapWritable(); err != nil {
 		return err
 	}
 	if b.index.externals, err = b.externals.Map(); err != nil {
 		return err
 	}
-	stack, stackBuffer, err := spill.NewArray[uint32](b.space, 2*commitCount)
+	stack, stackBuffer, err := spill.NewCheckedArray[uint32](b.space, 2*commitCount)
 	if err != nil {
 		return err
 	}
@@ -64,7 +65,7 @@ func (b *IndexBuilder) buildGraph(older History) error {
 	// Git writes parents after their children, so in reverse order the stack stays short.
 	for position := b.index.count; position > 0 && err == nil; position-- {
 		if b.index.GetType(position-1) == object.TypeCommit {
-			err = b.index.assignGenerations(position-1, stack[:0], older)
+			err = b.index.assignGenerations(position-1, stack[:0], stackBuffer, older)
 		}
 	}
 	return err
@@ -95,7 +96,7 @@ func (b *IndexBuilder) resolveLinks() ([]uint32, *spill.Buffer, error) {
 // encodeCommit converts a pending commit to a commit record and returns the unused links.
 func (b *IndexBuilder) encodeCommit(commits *spill.Buffer, pending []byte, links []uint32) []uint32 {
 	position, time, linkCount := byteOrder.Uint32(pending), pending[4:12], byteOrder.Uint32(pending[12:])
-	byteOrder.PutUint32(b.index.getRecord(position)[commitField:], uint32(commits.Len()/wordSize))
+	overwriteWord(b.entries, b.index.getRecord(position)[commitField:], uint32(commits.Len()/wordSize))
 	var record [commitRecordSize]byte
 	byteOrder.PutUint32(record[:], links[0])
 	copy(record[8:], time)
@@ -109,8 +110,13 @@ func (b *IndexBuilder) encodeCommit(commits *spill.Buffer, pending []byte, links
 
 // assignGenerations sets the generation of the commit at start and of its ancestors in
 // the pack, depth first. The stack holds pairs of a position and its next parent's index.
-func (x *Index) assignGenerations(start uint32, stack []uint32, older History) error {
-	for stack = append(stack, start, 0); len(stack) > 0; {
+func (x *Index) assignGenerations(start uint32, stack []uint32, stackBuffer *spill.Buffer, older History) error {
+	pushCommit := func(position uint32) {
+		stack = stack[:len(stack)+2]
+		spill.Store(stackBuffer, &stack[len(stack)-2], position)
+		spill.Store(stackBuffer, &stack[len(stack)-1], 0)
+	}
+	for pushCommit(start); len(stack) > 0; {
 		top := stack[len(stack)-2:]
 		commit := x.GetCommit(top[0])
 		switch {
@@ -118,16 +124,16 @@ func (x *Index) assignGenerations(start uint32, stack []uint32, older History) e
 			stack = stack[:len(stack)-2]
 		case int(top[1]) < commit.CountParents():
 			parent := commit.GetParent(int(top[1]))
-			top[1]++
+			spill.Store(stackBuffer, &top[1], top[1]+1)
 			if !x.IsExternal(parent) && x.GetType(parent) == object.TypeCommit {
-				stack = append(stack, parent, 0)
+				pushCommit(parent)
 			}
 		default:
 			generation, err := x.computeGeneration(commit, older)
 			if err != nil {
 				return err
 			}
-			byteOrder.PutUint32(x.getCommitRecord(top[0])[4:], generation)
+			overwriteWord(x.commitsBuffer, x.getCommitRecord(top[0])[4:], generation)
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/spill"
 	"gitfleet/internal/support/pageset"
 )
 
@@ -65,6 +66,8 @@ type Index struct {
 	ids, externals, entries, commits, fanout, lookup []byte
 	// reads is nil unless RecordReadsIn was called. Every access to a section passes through it.
 	reads *pageset.Set
+	// entriesBuffer and commitsBuffer hold those sections while a builder changes them.
+	entriesBuffer, commitsBuffer *spill.Buffer
 }
 
 // Entry describes one entry of a pack.
@@ -156,7 +159,7 @@ func (x *Index) Encode() []byte {
 	return bytes.Join(parts[:], nil)
 }
 
-// WriteTo writes what Encode returns without holding it in memory. It then checks what it has read.
+// WriteTo writes what Encode returns without holding it in memory.
 func (x *Index) WriteTo(output io.Writer) (int64, error) {
 	parts := []io.Reader{bytes.NewReader(x.appendHeader(nil))}
 	for _, section := range x.listSections() {
@@ -164,11 +167,7 @@ func (x *Index) WriteTo(output io.Writer) (int64, error) {
 			parts = append(parts, bytes.NewReader(chunk))
 		}
 	}
-	size, err := io.Copy(output, io.MultiReader(parts...))
-	if err == nil {
-		err = x.checkRecords()
-	}
-	return size, err
+	return io.Copy(output, io.MultiReader(parts...))
 }
 
 // Len returns the number of entries.
@@ -291,7 +290,12 @@ func (x *Index) GetEntry(position uint32) Entry {
 
 // SetTreeHeight sets Entry.TreeHeight of the tree at position. It must precede encoding or sharing the index.
 func (x *Index) SetTreeHeight(position uint32, height int) {
-	byteOrder.PutUint32(x.getRecord(position)[heightField:], uint32(height))
+	overwriteWord(x.entriesBuffer, x.getRecord(position)[heightField:], uint32(height))
+}
+
+func overwriteWord(buffer *spill.Buffer, target []byte, value uint32) {
+	var word [wordSize]byte
+	buffer.Overwrite(target, byteOrder.AppendUint32(word[:0], value))
 }
 
 // GetOffset returns the offset of the entry at position. For position Len it returns

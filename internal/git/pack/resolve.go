@@ -190,9 +190,11 @@ func (x *indexer) resolveChild(thread int, parent, child *frame) (err error) {
 		return err
 	}
 	hash := index.GetHash(child.link)
-	copy(hash, id[:])
+	x.builder.ids.Overwrite(hash, id[:len(hash)])
 	entry.Base = parent.link
-	encodeResolution(index.getRecord(child.link), &entry)
+	record := *index.getRecord(child.link)
+	encodeResolution(&record, &entry)
+	x.builder.entries.Overwrite(index.getRecord(child.link)[typeField:], record[typeField:])
 	child.children = x.deltas.listChildren(child.link, hash)
 	return x.acceptObject(thread, Object{Position: child.link, ID: id, Type: child.Type, Content: child.Content, BaseContent: parent.Content})
 }

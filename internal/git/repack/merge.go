@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
@@ -72,10 +71,11 @@ type merger struct {
 	// starts has, for each source pack, the number of source entries before it.
 	starts []int
 	// table has two words per source entry: the state, and offset << depthBits | depth once written.
-	table   []uint64
-	input   pack.Window
-	output  *packWriter
-	builder *pack.IndexBuilder
+	table       []uint64
+	tableBuffer *spill.Buffer
+	input       pack.Window
+	output      *packWriter
+	builder     *pack.IndexBuilder
 
 	writtenCount uint32
 	isConnected  bool
@@ -150,21 +150,18 @@ func (m *merger) writePack(ctx context.Context, packOutput, indexOutput io.Write
 		return fmt.Errorf("cannot merge %d entries into one pack", entryCount)
 	}
 	space := store.NewSpace(memoryBytes)
-	table, tableBuffer, err := spill.NewArray[uint64](space, 2*entryCount)
+	table, tableBuffer, err := spill.NewCheckedArray[uint64](space, 2*entryCount)
 	if err != nil {
 		return err
 	}
 	defer tableBuffer.Release()
-	m.table = table
+	m.table, m.tableBuffer = table, tableBuffer
 	objectCount := m.selectEntries()
 	m.builder = pack.NewIndexBuilder(store.GetFormat(), objectCount, space)
 	defer m.builder.Release()
 	m.output = newPackWriter(packOutput, store.GetFormat(), objectCount)
 
 	if err := m.writeEntries(ctx); err != nil {
-		return err
-	}
-	if err := m.checkTable(objectCount); err != nil {
 		return err
 	}
 	tableBuffer.Release()
@@ -177,20 +174,6 @@ func (m *merger) writePack(ctx context.Context, packOutput, indexOutput io.Write
 	}
 	_, err = index.WriteTo(indexOutput)
 	return err
-}
-
-// checkTable follows the last use of m.table, which no checksum covers. The rows of a lost page read as dropped.
-func (m *merger) checkTable(objectCount uint32) error {
-	var writtenCount uint32
-	for row := range slices.Chunk(m.table, 2) {
-		if row[0] >= written {
-			writtenCount++
-		}
-	}
-	if writtenCount != objectCount {
-		return status.Errorf(status.Inconsistent, "the table of a merge has %d written entries, expected %d", writtenCount, objectCount)
-	}
-	return nil
 }
 
 func (m *merger) iterateSources(yield func(odb.Location) bool) {
@@ -228,7 +211,7 @@ func (m *merger) selectEntries() (objectCount uint32) {
 		} else if location.Pack >= m.baseEnd {
 			m.addGrowth(location, -m.store.GetEntry(location).Length)
 		}
-		m.getRow(location)[0] = state
+		spill.Store(m.tableBuffer, &m.getRow(location)[0], state)
 	}
 	return objectCount
 }
@@ -392,7 +375,8 @@ func (c *byteCounter) Write(data []byte) (int, error) {
 func (m *merger) recordEntry(location odb.Location, entry *pack.Entry) {
 	index, position, row := m.getIndex(location.Pack), m.writtenCount, m.getRow(location)
 	m.writtenCount++
-	row[0], row[1] = written+uint64(position), uint64(entry.Offset)<<depthBits|uint64(entry.Depth)
+	spill.Store(m.tableBuffer, &row[0], written+uint64(position))
+	spill.Store(m.tableBuffer, &row[1], uint64(entry.Offset)<<depthBits|uint64(entry.Depth))
 	m.builder.Add(index.GetHash(location.Position), entry)
 	if entry.Type != object.TypeCommit {
 		return

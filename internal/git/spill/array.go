@@ -1,7 +1,9 @@
 package spill
 
 import (
+	"encoding/binary"
 	"fmt"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -14,11 +16,12 @@ type Element interface {
 	uint8 | uint16 | uint32 | uint64
 }
 
-var errWrongSum = fmt.Errorf("%w: the elements of an array lack the sum of the stored values", tempfile.ErrDamaged)
+var errWrongSum = fmt.Errorf("%w: a writable mapping lacks the sum of the stored values", tempfile.ErrDamaged)
 
-// NewArray returns count zeroed elements for random access and the buffer that holds them.
-// VerifyReads detects only a loss that the kernel reports, so prefer NewCheckedArray.
-func NewArray[T Element](space *Space, count int) ([]T, *Buffer, error) {
+// NewCheckedArray returns count zeroed elements for random access, and the buffer that holds them. They are changed
+// only by Store, or swapped. The buffer keeps their sum in memory, and Release reports a different one to VerifyReads.
+// Overwriting a damaged element does not hide the damage, because Store subtracts the value that it finds.
+func NewCheckedArray[T Element](space *Space, count int) ([]T, *Buffer, error) {
 	if count == 0 {
 		return nil, nil, nil
 	}
@@ -27,20 +30,13 @@ func NewArray[T Element](space *Space, count int) ([]T, *Buffer, error) {
 	if b.err == nil {
 		b.err = b.fillWithZeros(size)
 	}
-	data, err := b.MapWritable()
+	data, err := b.mapContent(true)
 	if err != nil {
 		b.Release()
 		return nil, nil, err
 	}
-	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), count), b, nil
-}
-
-// NewCheckedArray is NewArray for elements that are changed only by Store, or swapped. The buffer keeps their sum
-// in memory, and Release reports a different one to VerifyReads. Overwriting a damaged element does not hide
-// the damage, because Store subtracts the value that it finds.
-func NewCheckedArray[T Element](space *Space, count int) ([]T, *Buffer, error) {
-	elements, b, err := NewArray[T](space, count)
-	if b != nil && b.file != nil {
+	elements := unsafe.Slice((*T)(unsafe.Pointer(&data[0])), count)
+	if b.file != nil {
 		b.computeSum = func() (sum uint64) {
 			for _, element := range elements {
 				sum += uint64(element)
@@ -48,13 +44,51 @@ func NewCheckedArray[T Element](space *Space, count int) ([]T, *Buffer, error) {
 			return sum
 		}
 	}
-	return elements, b, err
+	return elements, b, nil
 }
 
 // Store sets an element of the checked array that b holds. It is not safe for concurrent use.
 func Store[T Element](b *Buffer, element *T, value T) {
 	b.sum += uint64(value) - uint64(*element)
 	*element = value
+}
+
+// MapWritable is Map for content that is changed in place, and only by Overwrite. A sum replaces the checksums,
+// as in NewCheckedArray. A buffer uses only one of the two methods.
+func (b *Buffer) MapWritable() ([]byte, error) {
+	data, err := b.mapContent(true)
+	if err != nil || b.mapping == nil || b.computeSum != nil {
+		return data, err
+	}
+	b.sum, b.computeSum = sumWords(data), func() uint64 { return sumWords(data) }
+	if b.err = recordDamage(b.file.Verify()); b.err != nil {
+		return nil, b.err
+	}
+	return data, nil
+}
+
+// Overwrite copies source to the start of target, which is a part of the result of MapWritable. Calls with disjoint
+// targets may be concurrent. b is nil for memory that belongs to no buffer.
+func (b *Buffer) Overwrite(target, source []byte) {
+	if b != nil && b.computeSum != nil {
+		// A mapping starts at a page boundary, so an address gives the position in a word.
+		address, difference := uintptr(unsafe.Pointer(unsafe.SliceData(target))), uint64(0)
+		for index, value := range source {
+			difference += (uint64(value) - uint64(target[index])) << ((address + uintptr(index)) % 8 * 8)
+		}
+		atomic.AddUint64(&b.sum, difference)
+	}
+	copy(target, source)
+}
+
+// sumWords adds up data as little-endian 64-bit words.
+func sumWords(data []byte) (sum uint64) {
+	for ; len(data) >= 8; data = data[8:] {
+		sum += binary.LittleEndian.Uint64(data)
+	}
+	var tail [8]byte
+	copy(tail[:], data)
+	return sum + binary.LittleEndian.Uint64(tail[:])
 }
 
 func (b *Buffer) fillWithZeros(size int64) error {

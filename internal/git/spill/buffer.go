@@ -47,7 +47,7 @@ type Buffer struct {
 	mapping     []byte
 	// needsVerification is set once the file may have been read through a read-only mapping.
 	needsVerification bool
-	// sum adds up the values that Store has left in a checked array. computeSum reads them, if they are in a file.
+	// sum adds up the values that were stored in a writable mapping. computeSum reads them, if they are in a file.
 	sum        uint64
 	computeSum func() uint64
 	err        error
@@ -152,10 +152,6 @@ func (b *Buffer) Len() int64 { return b.fileBytes + int64(len(b.data)) }
 // A result that depends on it needs Release, and then VerifyReads.
 func (b *Buffer) Map() ([]byte, error) { return b.mapContent(false) }
 
-// MapWritable is Map for content that is modified in place. From then on the checksums no longer apply, so
-// VerifyReads detects only a loss that the kernel reports. A buffer uses only one of the two methods.
-func (b *Buffer) MapWritable() ([]byte, error) { return b.mapContent(true) }
-
 func (b *Buffer) mapContent(isWritable bool) ([]byte, error) {
 	if b.err != nil {
 		return nil, b.err
@@ -177,9 +173,6 @@ func (b *Buffer) mapFile(isWritable bool) (err error) {
 	protection := unix.PROT_READ
 	if isWritable {
 		protection |= unix.PROT_WRITE
-		if err := recordDamage(b.file.Verify()); err != nil {
-			return err
-		}
 	}
 	b.needsVerification = !isWritable
 	b.mapping, err = unix.Mmap(b.file.GetDescriptor(), 0, int(b.fileBytes), protection, unix.MAP_SHARED)

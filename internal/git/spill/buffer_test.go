@@ -55,13 +55,13 @@ func TestBuffer_failsBeyondTheDiskBudget(t *testing.T) {
 	}
 }
 
-func TestNewArray_isZeroedAfterReuse(t *testing.T) {
+func TestNewCheckedArray_isZeroedAfterReuse(t *testing.T) {
 	for _, memoryBytes := range []int64{0, 1 << 20, 1 << 20} {
 		space := &Space{Directory: t.TempDir(), MaxMemoryBytes: memoryBytes, MaxDiskBytes: 1 << 20}
-		array, buffer, err := NewArray[uint32](space, 1000)
+		array, buffer, err := NewCheckedArray[uint32](space, 1000)
 		require.NoError(t, err)
 		require.Equal(t, make([]uint32, 1000), array)
-		array[999] = 1
+		Store(buffer, &array[999], 1)
 		buffer.Release()
 		requireUnused(t, space)
 	}

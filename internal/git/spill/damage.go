@@ -25,7 +25,7 @@ var process = struct {
 // VerifyReads fails with tempfile.ErrDamaged if any buffer of this process may ever have yielded wrong bytes. It
 // must precede each result that leaves the process. After a failure, every value computed so far must be discarded.
 //
-// It detects a failed writeback of any buffer, and any difference in a released read-only buffer or checked array.
+// It detects a failed writeback of any buffer, and any difference in a released buffer.
 func VerifyReads() error {
 	process.mutex.Lock()
 	defer process.mutex.Unlock()

@@ -2,6 +2,7 @@ package spill
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -11,7 +12,6 @@ import (
 
 	"gitfleet/internal/storage/durable/durabletest"
 	"gitfleet/internal/storage/filetest"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/tempfile"
 )
 
@@ -117,13 +117,18 @@ func TestNewCheckedArray_detectsALostPage(t *testing.T) {
 	}
 }
 
-func TestBuffer_MapWritable_missesALaterSilentChange(t *testing.T) {
-	buffer, _ := newSpilledBuffer(t)
-	_, err := buffer.MapWritable()
-	require.NoError(t, err)
-	filetest.FlipBit(t, fmt.Sprint("/proc/self/fd/", buffer.file.GetDescriptor()), damagedFileBytes/2)
-	buffer.Release()
-	knownbug.ExpectFailure(t, "a silent change of a writable mapping is not detected", func(t require.TestingT) {
-		require.ErrorIs(t, VerifyReads(), tempfile.ErrDamaged)
-	})
+func TestBuffer_MapWritable_detectsALaterSilentChange(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		buffer, content := newSpilledBuffer(t)
+		data, err := buffer.MapWritable()
+		require.NoError(t, err)
+		if isDamaged {
+			filetest.FlipBit(t, fmt.Sprint("/proc/self/fd/", buffer.file.GetDescriptor()), damagedFileBytes/2)
+		}
+		for offset := 0; offset+13 < len(data); offset += 11 {
+			buffer.Overwrite(data[offset:], content[offset+1:][:13])
+		}
+		buffer.Release()
+		require.Equal(t, isDamaged, errors.Is(VerifyReads(), tempfile.ErrDamaged))
+	}
 }
