@@ -136,6 +136,20 @@ paths:
           description: The readable fork and a token for it.
           content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/prewarm:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    post:
+      operationId: prewarmClones
+      summary: Prepare the depth-1 clones of forks at the commits
+      description: It changes nothing, and can take minutes. A prepared clone expires after 3 minutes without use.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/PrewarmRequest" } } }
+      responses:
+        "204": { description: The clones are prepared. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/repos/{namespace}/{name}/placement:
     parameters:
       - { $ref: "#/components/parameters/Namespace" }
@@ -772,6 +786,12 @@ components:
         name: { type: string }
         id: { type: string, description: "With this value of `X-Gitfleet-Repository-Id`, a purge finds exactly this repository." }
         deleted: { type: boolean, description: "The repository is restorable, and its name may belong to another one by now." }
+    PrewarmRequest:
+      type: object
+      additionalProperties: false
+      required: [commits]
+      properties:
+        commits: { type: array, minItems: 1, maxItems: 1000, items: { type: string }, description: Full ids of commits of the repository. }
     ObjectSearchRequest:
       type: object
       additionalProperties: false

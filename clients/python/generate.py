@@ -23,8 +23,8 @@ SPECIFICATION: Schema = yaml.safe_load((PROJECT_DIRECTORY / "../../api/openapi.y
 
 OMITTED_OPERATIONS = {"callBackupOperation", "getOpenAPI", "getHealth", "getReadiness", "getMetrics"}
 # Every other operation that is not a GET must take an Idempotency-Key.
-READ_ONLY_OPERATIONS = {"searchObjects"}
-SLOW_OPERATIONS = {"collectGarbage", "forceRecover", "recreateShard"}
+READ_ONLY_OPERATIONS = {"prewarmClones", "searchObjects"}
+SLOW_OPERATIONS = {"collectGarbage", "forceRecover", "prewarmClones", "recreateShard"}
 METHOD_NAMES = {"deleteNamespace": "delete_namespace_batch"}
 
 SCALAR_TYPES = {"string": "str", "integer": "int", "number": "float", "boolean": "bool"}

@@ -18,7 +18,7 @@ import (
 // serveAuditedRoute logs every change that was or may have been applied, except the changes of refs, which the
 // feeds record. The line is a copy of what the audit log stores (audit_record.go), and a crash can lose it.
 func (s *Server) serveAuditedRoute(c *call, route *route) error {
-	if route.method == http.MethodGet || route.path == objectSearchPath || route.permission == auth.Push {
+	if route.method == http.MethodGet || route.path == objectSearchPath || route.path == prewarmPath || route.permission == auth.Push {
 		return s.serveRoute(c, route)
 	}
 	err := panics.CatchPanic(status.OutcomeUnknown, func() error { return s.serveRoute(c, route) })

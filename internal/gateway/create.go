@@ -90,6 +90,9 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	if err != nil {
 		return err
 	}
+	if request.Commit != "" {
+		s.startForkPrewarm(record)
+	}
 	claims := c.Claims.DeriveInitialClaims(record)
 	// The owner's record.CreatedAt is only an upper bound, and no token may outlast its revocation.
 	claims.ExpiresAt = min(claims.ExpiresAt, issuedAt+auth.MaxLifetime.Milliseconds())

@@ -14,7 +14,7 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// objectSearchPath is the only route that uses POST and changes nothing.
+// objectSearchPath uses POST and changes nothing.
 const objectSearchPath = "/v1/namespaces/{namespace}/object-search"
 
 // searchObjects searches one page of the names of a namespace.

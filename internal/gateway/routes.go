@@ -37,6 +37,7 @@ func (s *Server) listRoutes() []route {
 		{"POST", repositoryPath + "/gc", auth.Manage, s.collectGarbage, gitservice.CollectionWork, ""},
 		{"POST", repositoryPath + "/forks", auth.Fork, s.forkRepository, gitservice.ForkWork, ""},
 		{"GET", repositoryPath + "/forks", auth.List, s.listForks, gitservice.ListingWork, "cursor limit"},
+		{"POST", prewarmPath, auth.Read, s.prewarmClones, gitservice.ScanWork, ""},
 		{"GET", repositoryPath + "/placement", auth.Read, s.getPlacement, gitservice.CatalogWork, ""},
 		{"GET", "/v1/namespaces/{namespace}", auth.List, s.getNamespaceUsage, gitservice.ListingWork, ""},
 		{"GET", "/v1/namespaces/{namespace}/events", auth.List, s.streamNamespaceEvents, gitservice.FeedWork, "cursor"},

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"gitfleet/api"
@@ -102,6 +103,8 @@ type Server struct {
 	// running ends when Shutdown returns. Until then, audit records wait for an available shard.
 	running     context.Context
 	stopRunning context.CancelFunc
+
+	isPrewarmingFork atomic.Bool
 }
 
 // New returns a server and registers its internal methods on config.Network.

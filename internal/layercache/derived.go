@@ -124,6 +124,7 @@ func (s *derivedService) buildDerived(ctx context.Context, request *actorapi.Der
 		s.caches.built.Invalidate(key)
 	}
 	return s.caches.built.Get(ctx, key, derivedLoader(func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
+		derivedBuilds.Inc()
 		completed := *request
 		for _, neighbor := range findNeighbors(s.caches.built.Values(), request.HistoryPosition) {
 			if neighbor != nil && s.holdsExtents(neighbor) {

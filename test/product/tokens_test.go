@@ -54,6 +54,7 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"GET", "/v1/namespaces/" + namespace + "/audit", nil, managers, 200},
 		{"POST", "/v1/namespaces/" + namespace + "/object-search", api.ObjectSearchRequest{IDs: []string{fmt.Sprintf("%040d", 1)}}, listers, 200},
 		{"GET", path, nil, readers, 200},
+		{"POST", path + "/prewarm", api.PrewarmRequest{Commits: []string{"main"}}, readers, 400},
 		{"PATCH", path, api.UpdateRequest{TTLSeconds: new(int64(3600))}, purgers, 200},
 		{"PATCH", path, api.UpdateRequest{DefaultBranch: new("main")}, purgers, 200},
 		{"PATCH", path, api.UpdateRequest{Labels: api.Labels{"a": "b"}}, managers, 200},

@@ -79,6 +79,7 @@ async def test_fork_commit_review_and_merge(fleet: AsyncClient, namespace: str, 
     for _ in range(2):  # The second call has nothing to merge.
         merge = await fleet.create_merge(repo, source_repo=fork.name, source_ref="main", strategy="fast_forward")
         assert merge.id == commit.id
+    await fleet.prewarm_clones(repo, commits=[commit.id])
     assert await fleet.get_raw_file(repo, path="a") == b"2\n"
 
 

@@ -78,6 +78,7 @@ def test_fork_commit_review_and_merge(fleet: Client, namespace: str, repo: str) 
     for _ in range(2):  # The second call has nothing to merge.
         merge = fleet.create_merge(repo, source_repo=fork.name, source_ref="main", strategy="fast_forward")
         assert merge.id == commit.id
+    fleet.prewarm_clones(repo, commits=[commit.id])
     assert fleet.get_raw_file(repo, path="a") == b"2\n"
 
 

@@ -101,6 +101,8 @@ type FetchCall struct {
 	Body       []byte
 	// IsFromGit is set if the client is git itself, and no other implementation.
 	IsFromGit bool `msg:"g,omitempty"`
+	// IsPrewarm is set if the caller sends no pack. The response then has no plan.
+	IsPrewarm bool `msg:"p,omitempty"`
 	// DefersLongList is like AdvertiseCall.AcceptsRuns.
 	// OmitsPack and ResumedVersion are those of actorapi.FetchRequest.
 	DefersLongList bool                   `msg:"dl,omitempty"`

@@ -2604,24 +2604,28 @@ func (z FeedStart) Msgsize() (s int) {
 func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.IsFromGit == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.DefersLongList == false {
+	if z.IsPrewarm == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.OmitsPack == false {
+	if z.DefersLongList == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.ResumedVersion == nil {
+	if z.OmitsPack == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.ResumedVersion == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2647,16 +2651,21 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.IsFromGit)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendBool(o, z.IsPrewarm)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "dl"
 			o = append(o, 0xa2, 0x64, 0x6c)
 			o = msgp.AppendBool(o, z.DefersLongList)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "OmitsPack"
 			o = append(o, 0xa9, 0x4f, 0x6d, 0x69, 0x74, 0x73, 0x50, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.OmitsPack)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "rv"
 			o = append(o, 0xa2, 0x72, 0x76)
 			if z.ResumedVersion == nil {
@@ -2722,6 +2731,12 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsFromGit")
 				return
 			}
+		case "p":
+			z.IsPrewarm, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPrewarm")
+				return
+			}
 		case "dl":
 			z.DefersLongList, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2771,7 +2786,7 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 2 + msgp.BoolSize + 3 + msgp.BoolSize + 10 + msgp.BoolSize + 3
+	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 3 + msgp.BoolSize + 10 + msgp.BoolSize + 3
 	if z.ResumedVersion == nil {
 		s += msgp.NilSize
 	} else {

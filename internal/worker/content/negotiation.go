@@ -1,7 +1,9 @@
 package content
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
@@ -45,7 +47,7 @@ func (r *request) sendAncestors() error {
 	return r.sendJSON(ids)
 }
 
-// sendKnownCommits answers a list of ids with those that are commits of the repository.
+// sendKnownCommits answers a list of ids with those that are commits of the repository, highest generation first.
 func (r *request) sendKnownCommits() error {
 	var ids []string
 	if err := r.decodeBody(&ids); err != nil {
@@ -55,6 +57,9 @@ func (r *request) sendKnownCommits() error {
 	if err != nil {
 		return err
 	}
+	slices.SortStableFunc(commits, func(a, b odb.Location) int {
+		return cmp.Compare(r.store.GetCommit(b).Generation, r.store.GetCommit(a).Generation)
+	})
 	for index, commit := range commits {
 		ids[index] = r.store.GetID(commit).String()
 	}

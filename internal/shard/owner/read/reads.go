@@ -146,6 +146,9 @@ func (l Leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 		}
 		return l.serveListRefs(ctx, request)
 	}
+	if call.IsPrewarm {
+		return l.prewarmFetch(ctx, request)
+	}
 	request.ResumedVersion = call.ResumedVersion
 	if !call.OmitsPack {
 		if response := l.service.RecentPushes.serveFetch(request); response != nil {

@@ -339,6 +339,25 @@ class Operations:
         )
         return self._transport.fetch_model(request, models.Repository)
 
+    def prewarm_clones(self, repo: str, *, commits: list[str]) -> None:
+        """Prepare the depth-1 clones of forks at the commits.
+
+        It changes nothing, and can take minutes. A prepared clone expires after 3 minutes without use.
+
+        Result: The clones are prepared.
+
+        commits: Full ids of commits of the repository.
+        """
+        request = Request(
+            "POST",
+            f"/v1/repos/{escape_repository(repo)}/prewarm",
+            statuses=(204,),
+            media_types=(),
+            body={"commits": commits},
+            is_slow=True,
+        )
+        self._transport.fetch_bytes(request)
+
     def get_placement(self, repo: str) -> models.Placement:
         """Get the nodes that store a repository.
 
