@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 
 	"gitfleet/internal/cluster/transport"
@@ -39,6 +40,8 @@ type route struct {
 	isBackground bool
 	// isDerivation is set for a call that calls on actors wait for.
 	isDerivation bool
+	// history is the first pack of the derivation of a depth-1 clone that has neighbors, and otherwise zero.
+	history model.RepoID
 	// isBatch is set for the validation of small pushes, which their owner can also decide without it.
 	isBatch bool
 	// requestBytes is the memory that the call needs whatever the repository contains.
@@ -145,6 +148,10 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 		if request.IsLeaf {
 			// The depth-1 clone of a commit passes the derivations that walk a history.
 			chosen.queue, chosen.isLong = p.queues.deriveLeaf, request.HistoryPosition == actorapi.HistoryPosition{}
+		}
+		if len(request.Neighbors) > 0 {
+			chosen.history = request.HistoryPosition.FirstPack
+			chosen.affinity.key = binary.LittleEndian.Uint64(chosen.history[:])
 		}
 	case *actorapi.CheckpointRequest:
 		chosen.queue, chosen.usesActor, chosen.isMaintenance = p.queues.database, false, true

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -15,7 +16,7 @@ const (
 	movedActorLifetime = time.Minute
 )
 
-// movedActors lists the repositories whose every call goes to an exclusive worker.
+// movedActors lists the repositories whose every call, and the histories whose every depth-1 derivation, goes to an exclusive worker.
 type movedActors = otter.Cache[model.RepoID, affinity]
 
 func newMovedActors() *movedActors {
@@ -28,12 +29,12 @@ func newMovedActors() *movedActors {
 // chooseAffinity sends the calls of a moved actor to its own worker, and lets other exclusive calls
 // prefer the worker that has the layers of their family.
 func (p *Pool) chooseAffinity(chosen *route) {
-	if !chosen.usesActor || chosen.isDerivation {
+	if !chosen.usesActor {
 		return
 	}
-	if moved, found := p.moved.GetIfPresent(chosen.repo); found {
+	if moved, found := p.moved.GetIfPresent(cmp.Or(chosen.history, chosen.repo)); found {
 		chosen.affinity, chosen.isExclusive = moved, true
-	} else if chosen.affinity.key == 0 {
+	} else if chosen.affinity.key == 0 && !chosen.isDerivation {
 		chosen.affinity.key = chosen.key.Family
 	}
 }
@@ -44,7 +45,12 @@ func (p *Pool) moveCall(chosen *route, code status.Code) bool {
 	if chosen.isExclusive || code != status.NeedsExclusive && code != status.ActorTooLarge && code != status.LineageTooLarge {
 		return false
 	}
-	if chosen.isExclusive = true; code != status.NeedsExclusive && chosen.affinity.key != 0 {
+	chosen.isExclusive = true
+	if chosen.history != (model.RepoID{}) {
+		// The clones at other commits of that history are as large, and need the same indexes and deltas.
+		chosen.affinity.isMoved = true
+		p.moved.Set(chosen.history, chosen.affinity)
+	} else if code != status.NeedsExclusive && chosen.affinity.key != 0 {
 		if chosen.affinity.isMoved = true; code == status.ActorTooLarge {
 			chosen.affinity.key = chosen.key.Repository
 		}

@@ -76,27 +76,33 @@ func (w *Walker) SelectObject(selection *Selection, location odb.Location, filte
 	return collector.processPendingTrees()
 }
 
-// ReplaceCommit returns the objects of the single commit target, given the results of
-// SelectHistory for the single commit source. It reads only the trees that differ, unless
+// ReplaceCommit returns the results of SelectHistory for the single commit target, given those for the single
+// commit source. Either repeated set may have further objects. It reads only the trees that differ, unless
 // a replaced object is repeated and so may still be named at another path.
-func (w *Walker) ReplaceCommit(sourceObjects, repeated *Set, source, target odb.Location, filter protocol.Filter) (objects Set, err error) {
+func (w *Walker) ReplaceCommit(sourceObjects, sourceRepeated *Set, source, target odb.Location, filter protocol.Filter) (objects, repeated Set, err error) {
 	var removed, retained Set
 	removed.Add(source)
 	collector := treeCollector{walker: w, filter: filter, objects: &removed}
 	if err := collector.addCommitTree(source, []odb.Location{target}); err != nil {
-		return objects, err
+		return objects, repeated, err
 	}
 	objects.Add(target)
-	collector.objects = &objects
+	collector.objects, collector.repeated = &objects, &repeated
 	for location := range removed.All() {
-		if repeated.Contains(location) {
+		if sourceRepeated.Contains(location) {
 			err = collector.addCommitTree(target, nil)
-			return objects, err
+			return objects, repeated, err
 		}
 	}
 	err = collector.addCommitTree(target, []odb.Location{source})
 	retained.AddAll(sourceObjects)
 	retained.RemoveAll(&removed)
+	for location := range objects.All() {
+		if retained.Contains(location) {
+			repeated.Add(location)
+		}
+	}
 	objects.AddAll(&retained)
-	return objects, err
+	repeated.AddAll(sourceRepeated)
+	return objects, repeated, err
 }

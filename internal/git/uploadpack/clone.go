@@ -120,7 +120,7 @@ func (e *exchange) selectBoundaryByDifference(packCount int) (*derivedEntries, e
 	if err := repeated.UnmarshalBinary(derived.Repeated); err != nil {
 		return nil, err
 	}
-	e.selection.Objects, err = e.walker.ReplaceCommit(&derived.objects, &repeated, ancestors[0], grafts[0], e.request.Filter)
+	e.selection.Objects, _, err = e.walker.ReplaceCommit(&derived.objects, &repeated, ancestors[0], grafts[0], e.request.Filter)
 	return derived, err
 }
 

@@ -45,6 +45,8 @@ type DerivedPack struct {
 	TableOffset int64
 	// PackKeys identifies the packs of a depth-1 clone of one commit.
 	PackKeys [][16]byte
+	// Commit is the encoded location of that commit plus 1, if the clone has no filter. Otherwise it is 0.
+	Commit uint64
 }
 
 // maxSharedSizeFactor limits the spools that a result shares to a multiple of a neighbor's size.
@@ -73,9 +75,11 @@ func (d *DerivedPackKey) decodeRange() (commits revwalk.Range, err error) {
 }
 
 // Build computes the derivation. It does not call environment.Derive. neighborPacks are results of
-// other derivations, which save time and space and do not change the entries. It calls openChangeTable,
-// which may be nil, only if IsWholeHistory is true.
-func (d *DerivedPackKey) Build(store *odb.Store, environment Environment, neighborPacks []*DerivedPack, openChangeTable revwalk.ChangeTableOpener) (*DerivedPack, error) {
+// other derivations. They and rebuiltEntries, which may be nil, save time and do not change the entries. It calls
+// openChangeTable, which may be nil, only if IsWholeHistory is true.
+func (d *DerivedPackKey) Build(store *odb.Store, environment Environment, neighborPacks []*DerivedPack, rebuiltEntries *odb.Cache,
+	openChangeTable revwalk.ChangeTableOpener,
+) (*DerivedPack, error) {
 	commits, err := d.decodeRange()
 	if err != nil {
 		return nil, err
@@ -84,23 +88,32 @@ func (d *DerivedPackKey) Build(store *odb.Store, environment Environment, neighb
 	defer counterparts.release()
 	selection := revwalk.Selection{RecordCounterpart: counterparts.addPair}
 	walker, objects := revwalk.NewWalker(store, environment.CheckCost), &selection.Objects
-	encoder := objectEncoder{store: store, walker: walker}
+	encoder := objectEncoder{store: store, walker: walker, cache: rebuiltEntries, cachesOnlyDeltas: true}
 	if len(commits.Exclude) == 0 { // The whole rest of a history has the bases of nearly all its stored deltas.
 		selection.MeasureDelta = encoder.measureDelta
-	}
-	repeated, err := walker.SelectHistory(&selection, &commits, protocol.Filter{Kind: d.FilterKind, BlobLimit: d.BlobLimit}, openChangeTable)
-	if err != nil {
-		return nil, err
-	}
-	derived := &DerivedPack{}
-	if derived.Objects, derived.Repeated, err = encodeSets(objects, &repeated); err != nil {
-		return nil, err
 	}
 	shared := &sharedSpools{environment: environment}
 	defer shared.release()
 	neighbors, err := openNeighbors(neighborPacks, store, shared)
 	defer neighbors.release()
 	if err != nil {
+		return nil, err
+	}
+	derived := &DerivedPack{}
+	var nearest *neighbor
+	if commits.IsSingleCommit() && d.FilterKind == protocol.NoFilter {
+		derived.Commit, nearest = encodeLocation(commits.Include[0])+1, neighbors.findNearest(store, commits.Include[0])
+	}
+	var repeated revwalk.Set
+	if nearest != nil {
+		*objects, repeated, err = nearest.selectObjects(walker, commits.Include[0])
+	} else {
+		repeated, err = walker.SelectHistory(&selection, &commits, protocol.Filter{Kind: d.FilterKind, BlobLimit: d.BlobLimit}, openChangeTable)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if derived.Objects, derived.Repeated, err = encodeSets(objects, &repeated); err != nil {
 		return nil, err
 	}
 	rowBytes := offsetRowBytes

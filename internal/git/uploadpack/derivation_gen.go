@@ -12,9 +12,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *DerivedPack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "Objects"
-	o = append(o, 0x8a, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
+	o = append(o, 0x8b, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 	o = msgp.AppendBytes(o, z.Objects)
 	// string "Repeated"
 	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x65, 0x61, 0x74, 0x65, 0x64)
@@ -64,6 +64,9 @@ func (z *DerivedPack) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.PackKeys {
 		o = msgp.AppendBytes(o, (z.PackKeys[za0003])[:])
 	}
+	// string "Commit"
+	o = append(o, 0xa6, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74)
+	o = msgp.AppendUint64(o, z.Commit)
 	return
 }
 
@@ -184,6 +187,12 @@ func (z *DerivedPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Commit":
+			z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Commit")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -206,7 +215,7 @@ func (z *DerivedPack) Msgsize() (s int) {
 	for za0002 := range z.SharedSpools {
 		s += z.SharedSpools[za0002].Msgsize()
 	}
-	s += 9 + msgp.IntSize + 12 + msgp.Int64Size + 9 + msgp.ArrayHeaderSize + (len(z.PackKeys) * (16 * (msgp.ByteSize)))
+	s += 9 + msgp.IntSize + 12 + msgp.Int64Size + 9 + msgp.ArrayHeaderSize + (len(z.PackKeys) * (16 * (msgp.ByteSize))) + 7 + msgp.Uint64Size
 	return
 }
 

@@ -32,6 +32,8 @@ type objectEncoder struct {
 	walker *revwalk.Walker
 	// cache, which may be nil, holds earlier results.
 	cache *odb.Cache
+	// cachesOnlyDeltas is set for a derivation, whose successors take its whole objects from its spool.
+	cachesOnlyDeltas bool
 }
 
 func estimateLoadCost(store *odb.Store, location odb.Location) revwalk.Cost {
@@ -75,7 +77,7 @@ func (e *objectEncoder) getCached(location odb.Location, variant []byte, compute
 
 // writeWhole writes the zlib stream of the whole object at location.
 func (e *objectEncoder) writeWhole(output *segmentWriter, location odb.Location) error {
-	if e.cache == nil || !e.cache.CanHold(e.store.GetEntry(location).Size) {
+	if e.cache == nil || e.cachesOnlyDeltas || !e.cache.CanHold(e.store.GetEntry(location).Size) {
 		return e.deflateObject(output, location)
 	}
 	stream, err := e.getCached(location, nil, func() ([]byte, error) {

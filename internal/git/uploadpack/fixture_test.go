@@ -93,7 +93,7 @@ func (s *server) Derive(derivedKey *uploadpack.DerivedPackKey) (*uploadpack.Deri
 	key, err := derivedKey.MarshalMsg(nil)
 	require.NoError(s.t, err)
 	if s.derived[string(key)] == nil {
-		built, err := derivedKey.Build(s.store, s, s.neighbors, s.openChangeTable)
+		built, err := derivedKey.Build(s.store, s, s.neighbors, s.rebuiltEntries, s.openChangeTable)
 		if err != nil {
 			return nil, err
 		}

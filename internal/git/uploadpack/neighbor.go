@@ -5,7 +5,12 @@ import (
 
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revwalk"
 )
+
+// maxComparedDistance is the number of generations beyond which comparing two commits reads more trees than one has.
+const maxComparedDistance = 512
 
 // neighbor is the DerivedPack of a nearby commit. A derivation refers to the neighbor's bytes for the
 // entries that both have, so a batch of commits stores most entries once. The entries stay the same.
@@ -43,6 +48,31 @@ func (l neighborList) release() {
 	for _, opened := range l {
 		opened.release()
 	}
+}
+
+func (n *neighbor) getCommit() odb.Location { return decodeLocation(n.Commit - 1) }
+
+// findNearest returns the neighbor from which selectObjects is cheapest for commit, or nil.
+func (l neighborList) findNearest(store *odb.Store, commit odb.Location) (nearest *neighbor) {
+	minDistance := int64(maxComparedDistance)
+	for _, candidate := range l {
+		if candidate.Commit == 0 || candidate.sharedPackCount < len(candidate.PackKeys) {
+			continue
+		}
+		difference := int64(store.GetCommit(commit).Generation) - int64(store.GetCommit(candidate.getCommit()).Generation)
+		if distance := max(difference, -difference); distance <= minDistance {
+			nearest, minDistance = candidate, distance
+		}
+	}
+	return nearest
+}
+
+// selectObjects returns the results of revwalk.Walker.SelectHistory for an unfiltered depth-1 clone of commit.
+func (n *neighbor) selectObjects(walker *revwalk.Walker, commit odb.Location) (objects, repeated revwalk.Set, err error) {
+	if err := repeated.UnmarshalBinary(n.Repeated); err != nil {
+		return objects, repeated, err
+	}
+	return walker.ReplaceCommit(&n.objects, &repeated, n.getCommit(), commit, protocol.Filter{})
 }
 
 // findEntry returns a neighbor's entry that has the zlib stream which belongs behind header. base applies

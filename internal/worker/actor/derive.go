@@ -171,7 +171,7 @@ func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest
 			return nil, err
 		}
 	}
-	derived, err := spec.Clone.Build(store, environment, neighbors, environment.newChangeTableOpener(store, &spec))
+	derived, err := spec.Clone.Build(store, environment, neighbors, h.derived.rebuiltEntries, environment.newChangeTableOpener(store, &spec))
 	if err != nil {
 		return nil, err
 	}
