@@ -40,3 +40,18 @@ These are the wins of the fast writers, which need 0.2 s, in 20 simulated minute
 | 1 | 50 of 3 s | 59 | 54 |
 
 In the last row the slow writers keep being rejected, and have about 500 wins among them. The fast one then waits up to 20 s like each of them. Without a queue it would have every win.
+
+## A fast writer among slow ones
+
+The queue was first in, first out, so that last row also held for slow writers that do use their turns. The owner now measures each writer's
+time from the end of its wait to its next advertisement. After a turn, the first waiter that needs under a quarter of that turn goes next, and then the oldest waiter.
+
+| Beside one writer of 0.2 s, in 20 simulated minutes | Wins of the fast one; of the others | Its longest wait |
+|---|--:|--:|
+| 50 writers of 1.5 s, before | 55; 738 | 20 s |
+| After | 626; 687 | 1.7 s |
+| 50 writers of 3 s, after | 5,304; 19 | 0 s |
+
+Writers that are slower than any turn now lose to the fast one, as they would without a queue. A writer's first wait is still in arrival order.
+Counting an unmeasured writer as fast shortened that too, but let stalled writers with expired records overtake: 16 writers beside 50 stalled ones then had 6,186 wins of
+8,000. They have 6,741 now, and had 7,050 before. Fair queueing by turn time was not built, because each of its rounds still has all 50 slow turns in a row.

@@ -19,6 +19,8 @@ const (
 	// After maxIdleTurnCount consecutive turns without a push, waiting evidently gains nothing, and the queue is suspended.
 	maxIdleTurnCount = 4
 	maxWaiterCount   = 4096
+	// A waiter overtakes the others after a turn that took overtakingFactor times as long as its own last attempt.
+	overtakingFactor = 4
 )
 
 // queue orders the writers of one branch. It has waiters only while a writer has the turn.
@@ -42,6 +44,8 @@ type queue struct {
 type waiter struct {
 	token     model.TokenID
 	turnStart chan struct{}
+	// expectedDuration is writer.attemptDuration, which is 0 before the first wait.
+	expectedDuration time.Duration
 }
 
 func newQueue(r *repository) *queue {
@@ -73,7 +77,8 @@ func (q *queue) recordMove() {
 
 // endTurn also averages a turn that has timed out, so that the timeout grows if all writers are slow.
 func (q *queue) endTurn() {
-	q.turnDuration += (time.Since(q.turnStart) - q.turnDuration) / averagedTurnCount
+	duration := time.Since(q.turnStart)
+	q.turnDuration += (duration - q.turnDuration) / averagedTurnCount
 	q.turnTimer.Stop()
 	close(q.turnEnd)
 	q.turnEnd = nil
@@ -84,15 +89,18 @@ func (q *queue) endTurn() {
 		q.waiters, q.idleTurnCount, q.isSuspended = nil, 0, true
 	}
 	if len(q.waiters) > 0 {
-		next := q.waiters[0]
-		q.waiters, q.contendedAt = q.waiters[1:], time.Now()
+		// A much faster writer goes next, so that it waits for one slow turn and not for all. The oldest waiter follows it.
+		isFaster := func(w waiter) bool { return w.expectedDuration > 0 && overtakingFactor*w.expectedDuration < duration }
+		index := max(slices.IndexFunc(q.waiters, isFaster), 0)
+		next := q.waiters[index]
+		q.waiters, q.contendedAt = slices.Delete(q.waiters, index, index+1), time.Now()
 		q.beginTurn(next.token)
 		close(next.turnStart)
 	}
 }
 
 // waitForTurn releases the mutex while it waits.
-func (q *queue) waitForTurn(ctx context.Context, token model.TokenID, isPush bool, timeout time.Duration) {
+func (q *queue) waitForTurn(ctx context.Context, token model.TokenID, expectedDuration time.Duration, isPush bool, timeout time.Duration) {
 	signal := q.turnEnd
 	switch {
 	case !q.hasTurn() && !isPush:
@@ -102,7 +110,7 @@ func (q *queue) waitForTurn(ctx context.Context, token model.TokenID, isPush boo
 		return
 	case !isPush:
 		signal = make(chan struct{})
-		q.waiters = append(q.waiters, waiter{token, signal})
+		q.waiters = append(q.waiters, waiter{token, signal, expectedDuration})
 	}
 	q.repository.mutex.Unlock()
 	select {

@@ -61,6 +61,9 @@ type writer struct {
 	wonAt time.Time
 	// branch is the last contended branch that the token has pushed to, or "".
 	branch string
+	// attemptDuration is the last time from the end of a wait, which is releasedAt, to the next push advertisement.
+	releasedAt      time.Time
+	attemptDuration time.Duration
 }
 
 // lockRepository returns nil if name has no race.
@@ -145,6 +148,9 @@ func (r *repository) recordIdleTurn(token model.TokenID, start time.Time) {
 func (t *Table) RecordAdvertisement(name string, token model.TokenID) {
 	if r := t.lockRepository(name); r != nil {
 		defer r.mutex.Unlock()
+		if w := r.findWriter(token); w != nil && !w.releasedAt.IsZero() {
+			w.attemptDuration, w.releasedAt = time.Since(w.releasedAt), time.Time{}
+		}
 		if start, found := r.idleTurnStarts[token]; found && time.Since(start) > maxTurnTimeout {
 			return
 		}
@@ -212,7 +218,7 @@ func (r *repository) recordLoss(w *writer, branch string) {
 	}
 	q.contendedAt, q.isSuspended, r.latest = time.Now(), false, branch
 	// The advertisement may have preceded the race.
-	*w = writer{attemptCount: max(w.attemptCount, 1), expiresAt: time.Now().Add(raceTimeout), hasLost: true, branch: branch}
+	*w = writer{attemptCount: max(w.attemptCount, 1), expiresAt: time.Now().Add(raceTimeout), hasLost: true, branch: branch, attemptDuration: w.attemptDuration}
 }
 
 // MustWait precedes a listing of the refs for a fetch or, with isPush, an advertisement for a push.
@@ -239,6 +245,7 @@ func (t *Table) MustWait(name string, token model.TokenID, isPush bool) bool {
 	w.attemptCount, w.hasLost, w.expiresAt = w.attemptCount-1, true, time.Now().Add(MaxWait+raceTimeout)
 	if !q.hasTurn() {
 		q.beginTurn(token)
+		w.releasedAt = time.Now()
 		return false
 	}
 	return true
@@ -254,7 +261,9 @@ func (t *Table) Wait(ctx context.Context, name string, token model.TokenID, isPu
 	defer r.mutex.Unlock()
 	if w := r.findWriter(token); w != nil {
 		if q := r.findRace(w); q != nil {
-			q.waitForTurn(ctx, token, isPush, min(timeout, MaxWait))
+			if q.waitForTurn(ctx, token, w.attemptDuration, isPush, min(timeout, MaxWait)); !isPush {
+				w.releasedAt = time.Now()
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -269,4 +270,41 @@ func TestTable_givesNoFurtherTurnsToWritersThatAreSlowerThanAnyTurn(t *testing.T
 		main.runRace(t.Context(), shape, turnCount*(shape.rebaseDuration+5*time.Millisecond))
 		require.Greater(t, float64(main.tip), 0.8*turnCount)
 	})
+}
+
+func TestTable_slowWritersDoNotDelayAFastOne(t *testing.T) {
+	for _, slowDuration := range []time.Duration{1500 * time.Millisecond, 3 * time.Second} {
+		runWithTable(t, func(t *testing.T, main *branch) {
+			const slowCount, warmup, duration = 50, 3 * time.Minute, 20 * time.Minute
+			main.postPush(255, -1)
+			start := time.Now()
+			var longestWait time.Duration
+			var winCounts [2]atomic.Int64
+			var writers sync.WaitGroup
+			for token := range byte(1 + slowCount) {
+				writers.Go(func() {
+					random := rand.New(rand.NewPCG(uint64(token), 0))
+					if token == 0 {
+						time.Sleep(time.Minute) // The others have formed a queue.
+					}
+					for time.Since(start) < duration {
+						tip, wait := main.readTip(t.Context(), token, false)
+						rebaseDuration := slowDuration
+						if token == 0 {
+							if rebaseDuration = 200 * time.Millisecond; time.Since(start) > warmup {
+								longestWait = max(longestWait, wait)
+							}
+						}
+						time.Sleep(rebaseDuration + time.Duration(random.Int64N(int64(rebaseDuration/10))))
+						if main.push(t.Context(), token, tip) {
+							winCounts[min(token, 1)].Add(1)
+						}
+					}
+				})
+			}
+			writers.Wait()
+			t.Logf("slow writers of %v: %d wins, against %d of the fast one, which waited at most %v", slowDuration, winCounts[1].Load(), winCounts[0].Load(), longestWait)
+			require.LessOrEqual(t, longestWait, 2*maxTurnTimeout)
+		})
+	}
 }
