@@ -59,6 +59,11 @@ func IndexLandingPack(ctx context.Context, store *odb.Store, data []byte, admitt
 	return addSmallPack(ctx, store, data, admitted, new(cacheCandidates))
 }
 
+// IndexUncachedPack is IndexLandingPack for the result of many merges, most of whose trees are superseded. It caches nothing.
+func IndexUncachedPack(ctx context.Context, store *odb.Store, data []byte) (encodedIndex []byte, extended *odb.Store, err error) {
+	return addSmallPack(ctx, store, data, nil, &cacheCandidates{byteCount: maxCachedBytes})
+}
+
 func addSmallPack(ctx context.Context, store *odb.Store, data []byte, admitted []object.ID, candidates *cacheCandidates) (encodedIndex []byte, extended *odb.Store, err error) {
 	candidates.objects = make([]cacheCandidate, 0, usualObjectCount)
 	input := packInput{stream: bytes.NewReader(data), stored: pack.Bytes(data), admitted: admitted, threadCount: 1, candidates: candidates}

@@ -16,6 +16,10 @@ func (w *Workspace) getTreeID(commit odb.Location) object.ID {
 	return w.store.ListPacks()[commit.Pack].Index.GetID(w.store.GetCommit(commit).Tree)
 }
 
+func (w *Workspace) describeCommit(commit odb.Location) createdCommit {
+	return createdCommit{id: w.store.GetID(commit), tree: w.getTreeID(commit)}
+}
+
 func (w *Workspace) isMerge(commit odb.Location) bool {
 	return w.store.GetCommit(commit).CountParents() > 1
 }
@@ -28,14 +32,15 @@ func (w *Workspace) CommitMerge(tip, source odb.Location, isSquash bool, signatu
 		return w.store.GetID(tip), err
 	}
 	created := createdCommit{parentTree: w.getTreeID(tip)}
-	created.tree, err = w.mergeCommits(nil, tip, source, bases)
+	created.tree, err = w.mergeCommits(nil, created.parentTree, source, bases)
 	switch {
 	case err != nil || isSquash && created.tree == created.parentTree:
 		return w.store.GetID(tip), err
 	case isSquash:
 		return w.addCommit(created, EncodeCommit(created.tree, []object.ID{w.store.GetID(tip)}, signature, message))
 	}
-	return w.addMergeCommit(created.tree, tip, source, signature, message)
+	created, err = w.addMergeCommit(created.tree, w.describeCommit(tip), source, signature, message)
+	return created.id, err
 }
 
 // LandByMerge is CommitMerge without isSquash, except that a commit whose copy tip reaches counts as an ancestor
@@ -45,21 +50,28 @@ func (w *Workspace) LandByMerge(history *History, tip, source odb.Location, sign
 	if err != nil || len(added) == 0 {
 		return w.store.GetID(tip), err
 	}
+	created, err := w.mergeLanding(history, w.describeCommit(tip), source, landed, signature, message)
+	return created.id, err
+}
+
+// mergeLanding creates the merge commit of tip and source, whose history meets that of tip at landed.
+func (w *Workspace) mergeLanding(history *History, tip createdCommit, source odb.Location, landed []odb.Location, signature, message string) (createdCommit, error) {
 	bases, err := w.removeRedundant(history, landed)
 	if err != nil {
-		return object.ID{}, err
+		return tip, err
 	}
-	tree, err := w.mergeCommits(history, tip, source, bases)
+	tree, err := w.mergeCommits(history, tip.tree, source, bases)
 	if err != nil {
-		return object.ID{}, err
+		return tip, err
 	}
 	return w.addMergeCommit(tree, tip, source, signature, message)
 }
 
-func (w *Workspace) addMergeCommit(tree object.ID, tip, source odb.Location, signature, message string) (object.ID, error) {
+func (w *Workspace) addMergeCommit(tree object.ID, tip createdCommit, source odb.Location, signature, message string) (_ createdCommit, err error) {
 	w.mergedSources = append(w.mergedSources, source)
-	content := EncodeCommit(tree, []object.ID{w.store.GetID(tip), w.store.GetID(source)}, signature, message)
-	return w.addCommit(createdCommit{tree: tree, parentTree: w.getTreeID(tip)}, content)
+	created := createdCommit{tree: tree, parentTree: tip.tree}
+	created.id, err = w.addCommit(created, EncodeCommit(tree, []object.ID{tip.id, w.store.GetID(source)}, signature, message))
+	return created, err
 }
 
 // EncodeCommit returns a commit whose author and committer are signature.
@@ -72,7 +84,7 @@ func EncodeCommit(tree object.ID, parents []object.ID, signature, message string
 }
 
 // mergeCommits returns the tree of `git merge`, given the merge bases of the two commits. history may be nil.
-func (w *Workspace) mergeCommits(history *History, ourCommit, theirCommit odb.Location, bases []odb.Location) (object.ID, error) {
+func (w *Workspace) mergeCommits(history *History, ourTree object.ID, theirCommit odb.Location, bases []odb.Location) (object.ID, error) {
 	cache := new(virtualBaseCache)
 	if history != nil {
 		cache = &history.getRoot().virtualBases
@@ -84,5 +96,5 @@ func (w *Workspace) mergeCommits(history *History, ourCommit, theirCommit odb.Lo
 	if err != nil {
 		return object.ID{}, err
 	}
-	return w.MergeTrees(baseTree, w.getTreeID(ourCommit), w.getTreeID(theirCommit))
+	return w.MergeTrees(baseTree, ourTree, w.getTreeID(theirCommit))
 }

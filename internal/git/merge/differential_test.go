@@ -73,7 +73,7 @@ func compareMerges(t *testing.T, repository *gittest.Repository, pairs []string,
 		ourCommit, theirCommit := locateCommit(t, store, ids[0]), locateCommit(t, store, ids[1])
 		bases, err := workspace.findMergeBases(nil, []odb.Location{ourCommit}, []odb.Location{theirCommit})
 		require.NoError(t, err)
-		tree, err := workspace.mergeCommits(nil, ourCommit, theirCommit, bases)
+		tree, err := workspace.mergeCommits(nil, workspace.getTreeID(ourCommit), theirCommit, bases)
 		refusal, isRefused := errors.AsType[*Refusal](err)
 		switch {
 		case !isRefused:

@@ -26,6 +26,8 @@ type packBuilder struct {
 	packed   map[object.ID]bool
 	// selected, unless it is nil, receives the entries of the other packs, and data stays empty.
 	selected *revwalk.Set
+	// superseded, unless it is nil, receives the trees of which the pack has a later version.
+	superseded map[object.ID]bool
 }
 
 // BuildPack returns a thin pack of the commits that the workspace has created and of the objects
@@ -35,21 +37,37 @@ func (w *Workspace) BuildPack(stored *odb.Store, maxBytes int) ([]byte, error) {
 	if !w.HasCommits() {
 		return nil, nil
 	}
-	const usualBytes = 2 << 10
-	b := packBuilder{Workspace: w, stored: stored, maxBytes: maxBytes, data: make([]byte, pack.HeaderSize, usualBytes), packed: map[object.ID]bool{}}
-	if err := b.addMergedCommits(); err != nil {
+	b := w.newPackBuilder(stored, maxBytes)
+	if err := b.addCreatedCommits(); err != nil {
 		return nil, err
 	}
-	for _, commit := range w.commits {
-		if err := b.addEntry(object.TypeCommit, commit.id, w.created[commit.id], object.ID{}, nil); err != nil {
-			return nil, err
+	return b.encodePack(len(b.data), len(b.packed)), nil
+}
+
+func (w *Workspace) newPackBuilder(stored *odb.Store, maxBytes int) packBuilder {
+	const usualBytes = 2 << 10
+	return packBuilder{Workspace: w, stored: stored, maxBytes: maxBytes, data: make([]byte, pack.HeaderSize, usualBytes), packed: map[object.ID]bool{}}
+}
+
+// encodePack returns the pack of the first objectCount entries, which end at endOffset.
+func (b *packBuilder) encodePack(endOffset, objectCount int) []byte {
+	pack.AppendHeader(b.data[:0], uint32(objectCount))
+	return slices.Clone(pack.AppendChecksum(b.data[:endOffset], b.format))
+}
+
+func (b *packBuilder) addCreatedCommits() error {
+	if err := b.addMergedCommits(); err != nil {
+		return err
+	}
+	for _, commit := range b.commits {
+		if err := b.addEntry(object.TypeCommit, commit.id, b.created[commit.id], object.ID{}, nil); err != nil {
+			return err
 		}
 		if err := b.addNode(diff.Node{Mode: object.ModeTree, ID: commit.tree}, commit.parentTree); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	pack.AppendHeader(b.data[:0], uint32(len(b.packed)))
-	return slices.Clone(pack.AppendChecksum(b.data, w.format)), nil
+	return nil
 }
 
 // addMergedCommits adds what b.stored lacks of the history of b.mergedSources. An agent that does not pull sends
@@ -122,8 +140,15 @@ func (b *packBuilder) addNode(node diff.Node, baseID object.ID) error {
 
 // addObjectEntry copies the entry of id if it can, and otherwise encodes its content.
 func (b *packBuilder) addObjectEntry(objectType object.Type, id, baseID object.ID) error {
-	if source, hasSource := b.findUnstoredCopy(id); hasSource && !b.hasInternalBase(source) {
+	source, hasSource := b.findUnstoredCopy(id)
+	if hasSource && b.copied != nil {
+		b.copied[id] = storedObject{b.store, source}
+	}
+	if hasSource && !b.hasInternalBase(source) {
 		return b.copyEntry(id, source)
+	}
+	if b.superseded != nil {
+		b.superseded[baseID] = true
 	}
 	content, isRead, err := b.readSmallObject(id)
 	if !isRead {

@@ -25,18 +25,23 @@ func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.
 	if len(commits) > 1 && w.copiesPaths() {
 		return object.ID{}, newRefusal("the parent of the commit is not on the branch")
 	}
-	newTip := createdCommit{id: w.store.GetID(tip), tree: w.getTreeID(tip)}
+	newTip, err := w.replayCommits(history, w.describeCommit(tip), commits, parent, now)
+	return newTip.id, err
+}
+
+// replayCommits replays a result of listUnlandedCommits on tip, and returns the new tip.
+func (w *Workspace) replayCommits(history *History, tip createdCommit, commits []odb.Location, parent odb.Location, now time.Time) (_ createdCommit, err error) {
 	for _, commit := range slices.Backward(commits) {
-		newTip, err = w.pickCommit(history, newTip, commit, parent, now)
+		tip, err = w.pickCommit(history, tip, commit, parent, now)
 		if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal && len(commits) > 1 {
-			return object.ID{}, &Refusal{Reason: fmt.Sprintf("commit %.12s: %s", w.store.GetID(commit), refusal.Reason), Conflicts: refusal.Conflicts, IsLimit: refusal.IsLimit}
+			return tip, &Refusal{Reason: fmt.Sprintf("commit %.12s: %s", w.store.GetID(commit), refusal.Reason), Conflicts: refusal.Conflicts, IsLimit: refusal.IsLimit}
 		}
 		if err != nil {
-			return object.ID{}, err
+			return tip, err
 		}
 		parent = commit
 	}
-	return newTip.id, nil
+	return tip, nil
 }
 
 // pickCommit replays commit on tip. It returns tip if history has an origin of commit.

@@ -74,6 +74,13 @@ type Workspace struct {
 	commits []createdCommit
 	// mergedSources has the second parent of each of those that is a merge.
 	mergedSources []odb.Location
+	// copied, which only a Series has, locates the objects that its pack has taken from earlier stores.
+	copied map[object.ID]storedObject
+}
+
+type storedObject struct {
+	store    *odb.Store
+	location odb.Location
 }
 
 // createdCommit is a commit with its tree and that of its first parent.
@@ -81,8 +88,26 @@ type createdCommit struct{ id, tree, parentTree object.ID }
 
 // NewWorkspace returns a workspace that reads store and charges its account.
 func NewWorkspace(ctx context.Context, store *odb.Store) *Workspace {
-	walker := revwalk.NewWalker(store, revwalk.NewContextMonitor(ctx))
-	return &Workspace{ctx: ctx, store: store, walker: walker, format: store.GetFormat(), created: map[object.ID][]byte{}}
+	w := &Workspace{ctx: ctx, format: store.GetFormat(), created: map[object.ID][]byte{}}
+	w.setStore(store)
+	return w
+}
+
+func (w *Workspace) setStore(store *odb.Store) {
+	w.store, w.walker = store, revwalk.NewWalker(store, revwalk.NewContextMonitor(w.ctx))
+}
+
+func (w *Workspace) refundReads() {
+	w.store.GetAccount().Uncharge(w.readBytes)
+	w.readBytes = 0
+}
+
+func (w *Workspace) locateObject(id object.ID) (storedObject, error) {
+	if source, found := w.copied[id]; found {
+		return source, nil
+	}
+	location, err := w.store.Locate(id)
+	return storedObject{w.store, location}, err
 }
 
 // Release refunds the memory of the objects that the workspace has read and created.
@@ -96,20 +121,20 @@ func (w *Workspace) getSize(id object.ID) (int64, error) {
 	if content, found := w.created[id]; found {
 		return int64(len(content)), nil
 	}
-	location, err := w.store.Locate(id)
+	source, err := w.locateObject(id)
 	if err != nil {
 		return 0, err
 	}
-	return w.store.GetEntry(location).Size, nil
+	return source.store.GetEntry(source.location).Size, nil
 }
 
 // locateForRead fails once the workspace has read more than maxReadBytes or its context has ended.
-func (w *Workspace) locateForRead(id object.ID) (odb.Location, error) {
+func (w *Workspace) locateForRead(id object.ID) (storedObject, error) {
 	if w.readBytes > maxReadBytes {
-		return odb.Location{}, NewLimitRefusal("the merge reads more than %d bytes of objects", maxReadBytes)
+		return storedObject{}, NewLimitRefusal("the merge reads more than %d bytes of objects", maxReadBytes)
 	}
-	location, err := w.store.Locate(id)
-	return location, cmp.Or(err, w.ctx.Err())
+	source, err := w.locateObject(id)
+	return source, cmp.Or(err, w.ctx.Err())
 }
 
 // readObject returns the content of id, which is empty for the zero id.
@@ -117,11 +142,11 @@ func (w *Workspace) readObject(id object.ID) ([]byte, error) {
 	if content, found := w.created[id]; found || id.IsZero() {
 		return content, nil
 	}
-	location, err := w.locateForRead(id)
+	source, err := w.locateForRead(id)
 	if err != nil {
 		return nil, err
 	}
-	content, err := w.store.Read(location)
+	content, err := source.store.Read(source.location)
 	w.readBytes += objectOverheadBytes + int64(len(content))
 	account := w.store.GetAccount()
 	return content, cmp.Or(err, account.Charge(objectOverheadBytes), account.Spend(int64(len(content))/scanSpeedup))

@@ -26,6 +26,8 @@ const (
 	maxLandedBytes = model.MaxRowPackBytes
 	// maxBatchLandedBytes keeps the effect of many such pushes well below the limit of a log entry.
 	maxBatchLandedBytes = 8 * maxLandedBytes
+	// A landed pack has copies in the version, the effect and the response.
+	landedPackCopyCount = 3
 	// mergeIdentity is the author and committer of the merge commit of a Git client's landing.
 	mergeIdentity = "gitfleet <gitfleet@localhost>"
 )
@@ -162,12 +164,17 @@ func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, br
 	if err != nil {
 		return object.ID{}, err
 	}
-	now := time.UnixMilli(p.effectBuilder.effect.Time)
 	if options.Strategy == model.StrategyRebase {
-		return workspace.Rebase(history, tip, source, now)
+		return workspace.Rebase(history, tip, source, time.UnixMilli(p.effectBuilder.effect.Time))
 	}
-	message := fmt.Sprintf("Merge commit '%s' into %s", p.store.GetID(source), strings.TrimPrefix(branch, protocol.BranchPrefix))
-	return workspace.LandByMerge(history, tip, source, fmt.Sprintf("%s %d +0000", mergeIdentity, now.Unix()), message)
+	signature, message := p.describeMergeCommit(branch, source)
+	return workspace.LandByMerge(history, tip, source, signature, message)
+}
+
+// describeMergeCommit returns the author and the message of the merge commit of a Git client's landing.
+func (p *push) describeMergeCommit(branch string, source odb.Location) (signature, message string) {
+	return fmt.Sprintf("%s %d +0000", mergeIdentity, time.UnixMilli(p.effectBuilder.effect.Time).Unix()),
+		fmt.Sprintf("Merge commit '%s' into %s", p.store.GetID(source), strings.TrimPrefix(branch, protocol.BranchPrefix))
 }
 
 // isFastForward reports whether the branch moves from tip to source.
@@ -200,8 +207,7 @@ func (p *push) addLandedPack(ctx context.Context, workspace *merge.Workspace) er
 	if p.mutation.Landing.SharesParent() && p.mutation.Landing.Strategy != model.StrategyMerge {
 		return &merge.Refusal{Reason: protocol.CannotShareReason} // The parent's layers have the replaced commits.
 	}
-	// The copies are in the version, the effect and the response.
-	if err := stored.GetAccount().Charge(3 * int64(len(data))); err != nil {
+	if err := stored.GetAccount().Charge(landedPackCopyCount * int64(len(data))); err != nil {
 		return err
 	}
 	index, extended, err := ingest.IndexLandingPack(ctx, stored, data, p.mutation.AdmittedObjects...)

@@ -34,6 +34,8 @@ type effectBuilder struct {
 	commitDiffs  []actorapi.CommitDiff
 	rowMutations []int
 	landedBytes  int
+	// hasDiscardedSeries is set once the pack of a series of landings has been refused.
+	hasDiscardedSeries bool
 }
 
 func (h *Host) newEffectBuilder(state *model.RepoState, committed *version) *effectBuilder {
@@ -98,7 +100,14 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		}
 	}
 	response := &actorapi.PrepareResponse{Results: make([]model.PushResult, len(request.Mutations))}
-	for index := range request.Mutations {
+	for index := 0; index < len(request.Mutations); index++ {
+		landed, err := d.addLandingSeries(ctx, request.Mutations[index:])
+		if err != nil {
+			return nil, err
+		}
+		if index += copy(response.Results[index:], landed); index == len(request.Mutations) {
+			break
+		}
 		changeCount := len(d.effect.Changes)
 		d.adoptFormat(ctx, request.Mutations[index].Updates)
 		if mutation := &request.Mutations[index]; mutation.Landing.SharesParent() {

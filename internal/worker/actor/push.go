@@ -56,6 +56,11 @@ func (d *effectBuilder) addPush(ctx context.Context, mutationIndex int, mutation
 	if err := p.computeLandings(ctx, p.addLandedPack); err != nil {
 		return model.PushResult{}, err
 	}
+	return p.decideTargets(ctx, work)
+}
+
+// decideTargets applies the rules that need the new values of the updates, and accepts those that remain.
+func (p *push) decideTargets(ctx context.Context, work *pendingPack) (model.PushResult, error) {
 	changes, err := p.checkTargets(ctx)
 	if err != nil {
 		return model.PushResult{}, err
