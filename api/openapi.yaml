@@ -297,6 +297,7 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/Revision" }
         - { $ref: "#/components/parameters/Path" }
+        - { name: lfs, in: query, description: "Returns the content of each Git LFS object instead of its pointer. A missing object gets 404.", schema: { type: boolean } }
       responses:
         "200":
           description: The content, or the target of a symbolic link.
@@ -365,6 +366,7 @@ paths:
         - { $ref: "#/components/parameters/Revision" }
         - { $ref: "#/components/parameters/Path" }
         - { name: prefix, in: query, description: "Precedes each path, as in git archive --prefix. End it with a slash for a top-level directory.", schema: { type: string } }
+        - { name: lfs, in: query, description: "Returns the content of each Git LFS object instead of its pointer. A missing object gets 404.", schema: { type: boolean } }
       responses:
         "200":
           description: The streamed archive.
@@ -657,6 +659,7 @@ components:
   schemas:
     NamePart: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$" }
     ObjectID: { type: string, pattern: "^[0-9a-f]{40}([0-9a-f]{24})?$" }
+    RequireLFSObjects: { type: boolean, description: "Rejects a write that adds a pointer to an LFS object that the repository lacks. Unless it is set, the first LFS upload turns it on, and a fork has the value of its parent." }
     Landing: { type: string, enum: [merge, rebase], description: "How a push to refs/land/BRANCH is combined with a branch that has moved. By default merge, and in a fork the value of its parent." }
     MaxBytes: { type: integer, format: int64, minimum: 0, description: "The limit on size_bytes plus 64 bytes and the name of each ref that is not inherited. In a request, 0 selects the cluster's default." }
     Labels: { type: object, maxProperties: 16, additionalProperties: { type: string, maxLength: 256, description: "At most 256 bytes of UTF-8." } }
@@ -698,6 +701,7 @@ components:
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
         landing: { $ref: "#/components/schemas/Landing" }
+        require_lfs_objects: { $ref: "#/components/schemas/RequireLFSObjects" }
         max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
         size_bytes: { type: integer, format: int64, description: "One copy of its own packs." }
@@ -724,6 +728,7 @@ components:
         object_format: { type: string, enum: [sha1, sha256], description: "By default, that of the first push." }
         deny_force_push: { type: boolean }
         landing: { $ref: "#/components/schemas/Landing" }
+        require_lfs_objects: { $ref: "#/components/schemas/RequireLFSObjects" }
         max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
         access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
@@ -743,6 +748,7 @@ components:
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
         landing: { $ref: "#/components/schemas/Landing" }
+        require_lfs_objects: { $ref: "#/components/schemas/RequireLFSObjects" }
         max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
         access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
@@ -758,6 +764,7 @@ components:
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
         landing: { $ref: "#/components/schemas/Landing" }
+        require_lfs_objects: { $ref: "#/components/schemas/RequireLFSObjects" }
         max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
     GarbageCollectionRequest:

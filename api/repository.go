@@ -22,15 +22,17 @@ type Repository struct {
 	Parent   NullString `json:"parent"`
 	ParentID NullString `json:"parent_id"`
 	// Remote is the Git URL, without credentials.
-	Remote        string            `json:"remote"`
-	CreatedAt     time.Time         `json:"created_at"`
-	ExpiresAt     *time.Time        `json:"expires_at"`
-	LastPushAt    *time.Time        `json:"last_push_at"`
-	ObjectFormat  string            `json:"object_format"`
-	ReadOnly      bool              `json:"read_only"`
-	DenyForcePush bool              `json:"deny_force_push"`
-	Landing       string            `json:"landing"`
-	Labels        map[string]string `json:"labels,omitempty"`
+	Remote        string     `json:"remote"`
+	CreatedAt     time.Time  `json:"created_at"`
+	ExpiresAt     *time.Time `json:"expires_at"`
+	LastPushAt    *time.Time `json:"last_push_at"`
+	ObjectFormat  string     `json:"object_format"`
+	ReadOnly      bool       `json:"read_only"`
+	DenyForcePush bool       `json:"deny_force_push"`
+	Landing       string     `json:"landing"`
+	// RequireLFSObjects rejects a write that adds a pointer to an LFS object that the repository lacks.
+	RequireLFSObjects bool              `json:"require_lfs_objects"`
+	Labels            map[string]string `json:"labels,omitempty"`
 	// SizeBytes is the size of one copy of the repository's own packs. InheritedBytes is the
 	// size of the packs that it shares with its ancestors.
 	SizeBytes      int64 `json:"size_bytes"`
@@ -66,6 +68,8 @@ type CreateRequest struct {
 	DenyForcePush bool   `json:"deny_force_push,omitempty"`
 	Labels        Labels `json:"labels,omitempty"`
 	MaxBytes      int64  `json:"max_bytes,omitempty"`
+	// RequireLFSObjects, if it is nil, turns on with the first LFS upload.
+	RequireLFSObjects *bool `json:"require_lfs_objects,omitempty"`
 	// Landing is LandingMerge, the default, or LandingRebase.
 	Landing string `json:"landing,omitempty"`
 	// Access, ReadRepos, PushRefs and TokenLabel describe the returned token, like the fields of TokenRequest.
@@ -89,6 +93,8 @@ type ForkRequest struct {
 	DenyForcePush bool   `json:"deny_force_push,omitempty"`
 	Labels        Labels `json:"labels,omitempty"`
 	MaxBytes      int64  `json:"max_bytes,omitempty"`
+	// RequireLFSObjects defaults to that of the parent.
+	RequireLFSObjects *bool `json:"require_lfs_objects,omitempty"`
 	// Landing defaults to that of the parent.
 	Landing string `json:"landing,omitempty"`
 	// Access, ReadRepos, PushRefs and TokenLabel are those of CreateRequest.
@@ -106,6 +112,8 @@ type UpdateRequest struct {
 	ReadOnly      *bool   `json:"read_only,omitempty"`
 	DenyForcePush *bool   `json:"deny_force_push,omitempty"`
 	Landing       *string `json:"landing,omitempty"`
+	// RequireLFSObjects is that of Repository.
+	RequireLFSObjects *bool `json:"require_lfs_objects,omitempty"`
 	// MaxBytes 0 selects the cluster's default.
 	MaxBytes *int64 `json:"max_bytes,omitempty"`
 	// Labels replaces all labels. An empty map removes them.

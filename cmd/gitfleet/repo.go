@@ -45,6 +45,7 @@ func newRepoCreateCommand() *cobra.Command {
 	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
 	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)
 	flags.StringVar(&input.Landing, "landing", "", landingHelp+" (default merge)")
+	addRequireLFSFlag(flags, &input.RequireLFSObjects, " (default: from the first LFS upload)")
 	flags.Var((*byteCount)(&input.MaxBytes), "max-bytes", maxBytesHelp)
 	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
 	addTokenFlags(flags, &input.Access, &input.ReadRepos, &input.PushRefs, "token-label", &input.TokenLabel)
@@ -70,6 +71,7 @@ func newRepoForkCommand() *cobra.Command {
 	flags.BoolVar(&input.ReadOnly, "read-only", false, readOnlyHelp)
 	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)
 	flags.StringVar(&input.Landing, "landing", "", landingHelp+" (default: as in the parent)")
+	addRequireLFSFlag(flags, &input.RequireLFSObjects, " (default: as in the parent)")
 	flags.Var((*byteCount)(&input.MaxBytes), "max-bytes", maxBytesHelp)
 	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
 	addTokenFlags(flags, &input.Access, &input.ReadRepos, &input.PushRefs, "token-label", &input.TokenLabel)
@@ -142,6 +144,7 @@ func newRepoUpdateCommand() *cobra.Command {
 	var ttl, maxBytes int64
 	var defaultBranch, landing string
 	var readOnly, denyForcePush bool
+	var requiresLFSObjects *bool
 	var labels labelMap
 	var command *cobra.Command
 	command = newClientCommand("update NAMESPACE/NAME", "Change the settings of a repository", func(s *session, arguments []string) error {
@@ -157,6 +160,8 @@ func newRepoUpdateCommand() *cobra.Command {
 			Landing:       selectIfChanged(command, "landing", &landing),
 			MaxBytes:      selectIfChanged(command, "max-bytes", &maxBytes),
 			Labels:        api.Labels(labels),
+
+			RequireLFSObjects: requiresLFSObjects,
 		}))
 	})
 	flags := command.Flags()
@@ -165,6 +170,7 @@ func newRepoUpdateCommand() *cobra.Command {
 	flags.BoolVar(&readOnly, "read-only", false, readOnlyHelp+"; undo with --read-only=false")
 	flags.BoolVar(&denyForcePush, "deny-force-push", false, denyForcePushHelp+"; undo with --deny-force-push=false")
 	flags.StringVar(&landing, "landing", "", landingHelp)
+	addRequireLFSFlag(flags, &requiresLFSObjects, "; undo with --require-lfs-objects=false")
 	flags.Var((*byteCount)(&maxBytes), "max-bytes", maxBytesHelp)
 	flags.Var(&labels, "label", "replaces all labels; can be repeated, and --label '' removes them")
 	return command
@@ -189,6 +195,9 @@ func (s *session) printRepository(r *api.Repository, err error) error {
 		fmt.Fprintf(table, "read-only\t%t\ndeny force push\t%t\n", r.ReadOnly, r.DenyForcePush)
 		if r.Landing != "" {
 			fmt.Fprintf(table, "landing\t%s\n", r.Landing)
+		}
+		if r.RequireLFSObjects {
+			fmt.Fprint(table, "require LFS objects\ttrue\n")
 		}
 		fmt.Fprintf(table, "size\t%s own, %s inherited\n", humanize.IBytes(uint64(r.SizeBytes)), humanize.IBytes(uint64(r.InheritedBytes)))
 		if r.MaxBytes > 0 {

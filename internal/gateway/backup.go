@@ -155,6 +155,9 @@ func (c *backupCall) fitToClusterVersion(record *model.Repository) error {
 	if record.State.Landing == model.LandingRebase {
 		return fmt.Errorf("repository %s has the setting landing=rebase, which requires cluster version 5; finish upgrading every node", record.Name)
 	}
+	if record.State.LFSMode != model.LFSUnset {
+		return fmt.Errorf("repository %s uses Git LFS, which requires cluster version 5; finish upgrading every node", record.Name)
+	}
 	record.RootID, record.State.Adoptions, record.State.Landing = model.RepoID{}, 0, model.LandingUnset
 	return nil
 }

@@ -39,12 +39,13 @@ type call struct {
 	isRefUnchanged bool
 	// issuedToken is the id of the token in the response, if there is one.
 	issuedToken model.TokenID
+	writeError  func(http.ResponseWriter, error) (statusCode int)
 }
 
 // serveCall runs handler and reports its error: as JSON, or by aborting a response that has begun.
 func (s *Server) serveCall(writer http.ResponseWriter, request *http.Request, class *gitservice.WorkClass, handler func(*call) error) {
 	ctx := &timeline.Timeline{Context: request.Context()}
-	c := &call{ctx: ctx, request: request, writer: writer}
+	c := &call{ctx: ctx, request: request, writer: writer, writeError: writeJSONError}
 	c.requestRecord = s.newRequestRecord(request, class, &c.Call)
 	c.id = chooseRequestID(c.id)
 	header := writer.Header()
@@ -53,7 +54,7 @@ func (s *Server) serveCall(writer http.ResponseWriter, request *http.Request, cl
 	header.Set("Cache-Control", "no-store")
 	err := panics.CatchPanic(getPanicCode(request.Method != http.MethodGet), func() error { return handler(c) })
 	if err != nil && !c.hasBegun {
-		c.statusCode = writeJSONError(writer, err)
+		c.statusCode = c.writeError(writer, err)
 	}
 	c.recordOutcome(ctx, err)
 	if err != nil && c.hasBegun {

@@ -20,6 +20,9 @@ const binaryProbeBytes = 8000
 
 // openContent passes the call's query to the content handler at handlerPath in the repository's actor.
 func (s *Server) openContent(c *call, handlerPath string) (*http.Response, error) {
+	if err := s.checkLFSParameter(c); err != nil {
+		return nil, err
+	}
 	stopPolling := httpserver.CancelOnDisconnect(c.writer)
 	defer stopPolling()
 	return s.backend.RequestContent(c.ctx, c.Target, handlerPath+"?"+c.query.Encode(), nil)

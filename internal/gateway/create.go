@@ -40,7 +40,7 @@ func (s *Server) createRepository(c *call) error {
 		request.Adoptions |= model.AdoptsFormat
 	}
 	options := tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos, pushRefs: input.PushRefs}
-	return s.sendCreated(c, request, input.Labels, input.Landing, options)
+	return s.sendCreated(c, request, input.Labels, input.Landing, input.RequireLFSObjects, options)
 }
 
 func (s *Server) forkRepository(c *call) error {
@@ -69,17 +69,18 @@ func (s *Server) forkRepository(c *call) error {
 		request.Limits = &shardapi.ForkLimits{TokenExpiresAt: c.Claims.ExpiresAt + maxClockSkew.Milliseconds()}
 	}
 	options := tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos, pushRefs: input.PushRefs}
-	return s.sendCreated(c, request, input.Labels, input.Landing, options)
+	return s.sendCreated(c, request, input.Labels, input.Landing, input.RequireLFSObjects, options)
 }
 
-func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels map[string]string, landing string, options tokenOptions) error {
-	var labelsErr, landingErr error
+func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels map[string]string, landing string, requiresLFSObjects *bool, options tokenOptions) error {
+	var labelsErr, landingErr, lfsErr error
+	request.LFSMode, lfsErr = s.parseLFSMode(requiresLFSObjects)
 	if landing != "" {
 		request.Landing, landingErr = s.parseLandingMode(landing)
 	}
 	request.Labels, labelsErr = convertLabels(labels)
 	options.access = cmp.Or(options.access, api.AccessWrite)
-	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), checkMaxBytes(request.MaxBytes), labelsErr, landingErr, s.checkTokenOptions(c, &options)); err != nil {
+	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), checkMaxBytes(request.MaxBytes), labelsErr, landingErr, lfsErr, s.checkTokenOptions(c, &options)); err != nil {
 		return err
 	}
 	issuedAt, err := s.authority.ReadIssueTime(c.ctx)

@@ -6,23 +6,103 @@ import (
 	"strings"
 
 	"gitfleet/api"
+	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/gateway/gitservice"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
 )
 
-const lfsRefusal = "Git LFS is not supported by this server: commit the files as ordinary blobs, or set lfs.url to an LFS server. " +
-	"To clone only the pointer files, set GIT_LFS_SKIP_SMUDGE=1"
+// This file routes the requests of Git LFS. journal/design/lfs.md explains the status codes.
 
-// isLFSRequest reports whether request is below the LFS endpoint that a client derives from a remote.
-func isLFSRequest(request *http.Request) bool {
-	name, _, found := strings.Cut(request.URL.Path, "/info/lfs/")
-	return found && !strings.HasPrefix(request.URL.Path, "/v1/repos/") &&
-		api.ValidateName(strings.TrimSuffix(strings.Trim(name, "/"), ".git")) == nil
+// serveLFS serves the path after the LFS endpoint of the repository name.
+func (s *Server) serveLFS(writer http.ResponseWriter, request *http.Request, name, path string) {
+	handler, permission := s.serveLFSBatch, auth.Read
+	switch isObject := strings.HasPrefix(path, lfsObjectPrefix); {
+	case path == lfsBatchPath && request.Method == http.MethodPost:
+	case isObject && request.Method == http.MethodGet:
+		handler = s.downloadLFSObject
+	case isObject && request.Method == http.MethodPut:
+		handler, permission = s.uploadLFSObject, auth.Push
+	default: // git-lfs then stops asking for locks. The answer depends only on the URL, so it needs no token.
+		s.git.Admission.PaceRejection(request.Context())
+		writeLFSMessage(writer, http.StatusNotImplemented, "this server has only the batch API and the basic transfers of Git LFS, and no locks")
+		return
+	}
+	s.serveCall(writer, request, gitservice.LFSWork, func(c *call) error {
+		c.repository, c.writeError = name, writeLFSError
+		request.SetPathValue("oid", strings.TrimPrefix(path, lfsObjectPrefix))
+		token, _ := auth.ParseAuthorization(request.Header.Get("Authorization"))
+		if token == "" {
+			return s.git.PaceError(c.ctx, status.Errorf(status.Unauthenticated, "a token is required, as the password or in the header 'Authorization: Bearer TOKEN'"))
+		}
+		err := s.git.Authorize(c.ctx, gitservice.Request{
+			Class: gitservice.LFSWork, Token: token, Permission: permission, Scope: auth.RepositoryScope, Subject: name,
+			ExpectedID: request.Header.Get(api.RepositoryIDHeader),
+		}, &c.Call)
+		if err != nil {
+			return err
+		}
+		defer c.Release()
+		if err := c.Admit(c.ctx, gitservice.Load{}); err != nil {
+			return err
+		}
+		if err := s.requireLFSVersion("Git LFS"); err != nil {
+			return err
+		}
+		return handler(c)
+	})
 }
 
-// refuseLFS answers in the error format of the LFS API, which git-lfs displays. It does not retry a 501.
-// The answer depends only on the URL, so it needs no token.
-func (s *Server) refuseLFS(writer http.ResponseWriter, request *http.Request) {
-	s.git.Admission.PaceRejection(request.Context())
-	writer.Header().Set("Content-Type", "application/vnd.git-lfs+json")
-	writer.WriteHeader(http.StatusNotImplemented)
-	_ = json.NewEncoder(writer).Encode(map[string]string{"message": lfsRefusal}) // The client is gone if this fails.
+// requireLFSVersion fails while an owner may run a release that would ignore feature.
+func (s *Server) requireLFSVersion(feature string) error {
+	if s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
+		return status.Errorf(status.Unavailable, "%s requires cluster version 5; finish upgrading every node", feature)
+	}
+	return nil
+}
+
+// checkLFSParameter refuses the parameter lfs of a content request while an owner could ignore it.
+func (s *Server) checkLFSParameter(c *call) error {
+	if followsPointers, err := c.parseFlag("lfs"); !followsPointers {
+		return err
+	}
+	return s.requireLFSVersion("lfs")
+}
+
+// parseLFSMode converts the field require_lfs_objects, which is nil if it was omitted.
+func (s *Server) parseLFSMode(isRequired *bool) (model.LFSMode, error) {
+	if isRequired == nil {
+		return model.LFSUnset, nil
+	}
+	if *isRequired {
+		return model.LFSRequired, s.requireLFSVersion("require_lfs_objects")
+	}
+	return model.LFSOptional, s.requireLFSVersion("require_lfs_objects")
+}
+
+// getLFSStatusCode gives 429 to every failure that a repetition can overcome, because git-lfs does not repeat
+// a batch after 503 or 504. Every LFS request is safe to repeat.
+func getLFSStatusCode(err error) int {
+	code := getPublicCode(status.GetCode(err))
+	if isRetryable(code) || code == status.OutcomeUnknown {
+		return http.StatusTooManyRequests
+	}
+	return statusCodes[code]
+}
+
+func writeLFSError(writer http.ResponseWriter, err error) (statusCode int) {
+	switch statusCode = getLFSStatusCode(err); statusCode {
+	case http.StatusUnauthorized:
+		writer.Header().Set("WWW-Authenticate", `Basic realm="gitfleet"`)
+	case http.StatusTooManyRequests:
+		writer.Header().Set("Retry-After", retryAfterSeconds)
+	}
+	writeLFSMessage(writer, statusCode, err.Error())
+	return statusCode
+}
+
+func writeLFSMessage(writer http.ResponseWriter, statusCode int, message string) {
+	writer.Header().Set("Content-Type", api.LFSMediaType)
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(api.LFSError{Message: message}) // The client is gone if this fails.
 }

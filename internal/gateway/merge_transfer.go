@@ -64,6 +64,9 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 			return result, err
 		}
 	}
+	if err := s.copyLFSObjects(c, record, source, common, strategy == model.StrategySquash); err != nil {
+		return nil, err
+	}
 	request.Landing.HidesReplacedCommits = strategy == model.StrategySquash || strategy == model.StrategyRebase
 	if stream.Size(false) > model.MaxSmallPushBytes {
 		if err := c.Reservation.EnterUpload(c.ctx, false); err != nil {

@@ -54,6 +54,11 @@ func (s *Server) updateRepository(c *call) error {
 		}
 		settings.Landing = &mode
 	}
+	if mode, err := s.parseLFSMode(input.RequireLFSObjects); err != nil {
+		return err
+	} else if mode != model.LFSUnset {
+		settings.LFSMode = &mode
+	}
 	if input.Labels != nil {
 		labels, err := convertLabels(input.Labels)
 		if err != nil {
@@ -62,7 +67,7 @@ func (s *Server) updateRepository(c *call) error {
 		settings.Labels = &labels
 	}
 	if settings == (model.RepoSettings{}) {
-		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only, deny_force_push, landing, max_bytes or labels")
+		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only, deny_force_push, landing, require_lfs_objects, max_bytes or labels")
 	}
 	record, err := s.backend.Update(c.trackReplay(), c.addAuditRecord(c.Target), settings, c.getIdempotency())
 	if err != nil {
@@ -163,6 +168,8 @@ func (s *Server) describeRepository(c *call, record *model.Repository) api.Repos
 		SizeBytes:      record.SizeBytes,
 		MaxBytes:       cmp.Or(record.MaxBytes, s.config.MaxRepositoryBytes),
 		InheritedBytes: record.InheritedBytes,
+
+		RequireLFSObjects: record.State.LFSMode == model.LFSRequired,
 	}
 	if !record.ParentID.IsZero() {
 		repository.ParentID = api.NullString(record.ParentID.String())

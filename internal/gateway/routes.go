@@ -53,11 +53,11 @@ func (s *Server) listRoutes() []route {
 		{"POST", repositoryPath + "/commits", auth.Push, s.createCommit, gitservice.CommitWork, ""},
 		{"GET", repositoryPath + "/commits/{ref...}", auth.Read, s.getCommit, gitservice.ContentWork, ""},
 		{"GET", repositoryPath + "/tree", auth.Read, s.relayJSON("/tree"), gitservice.ContentWork, "recursive ref path cursor limit"},
-		{"GET", repositoryPath + "/raw", auth.Read, s.getRawFile, gitservice.ContentWork, "ref path"},
+		{"GET", repositoryPath + "/raw", auth.Read, s.getRawFile, gitservice.ContentWork, "ref path lfs"},
 		{"GET", repositoryPath + "/compare", auth.Read, s.relayJSON("/compare"), gitservice.ContentWork, "base head cursor limit"},
 		{"GET", repositoryPath + "/diff", auth.Read, s.getDiff, gitservice.ContentWork, "base head"},
 		{"GET", repositoryPath + "/search", auth.Read, s.relayJSON("/search"), gitservice.ContentWork, "q regex ignore_case ref path cursor limit"},
-		{"GET", repositoryPath + "/archive", auth.Read, s.getArchive, gitservice.ContentWork, "ref path prefix"},
+		{"GET", repositoryPath + "/archive", auth.Read, s.getArchive, gitservice.ContentWork, "ref path prefix lfs"},
 		{"GET", repositoryPath + "/events", auth.Read, s.streamEvents, gitservice.FeedWork, "cursor"},
 
 		{"POST", "/v1/tokens", auth.Manage, s.mintToken, gitservice.CatalogWork, ""},

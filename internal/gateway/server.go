@@ -163,8 +163,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.refuseUploadArchive(writer, request, name)
 		return
 	}
-	if isLFSRequest(request) {
-		s.refuseLFS(writer, request)
+	if name, path, ok := api.MatchLFSPath(request.URL.Path); ok {
+		s.serveLFS(writer, request, name, path)
 		return
 	}
 	if url := request.URL; strings.HasPrefix(url.Path, "/v1/") {

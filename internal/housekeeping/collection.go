@@ -48,6 +48,8 @@ type Collection struct {
 	DependentCounts []int
 	// IsImmediate makes every unreachable object invisible, whatever that costs.
 	IsImmediate bool
+	// Time is in Unix seconds. The protections of LFS objects that last beyond it apply.
+	Time int64
 	// OpenChangeTable, which may be nil, lets the forks of one ancestor share a walk of its history.
 	OpenChangeTable revwalk.ChangeTableOpener
 }
@@ -62,32 +64,34 @@ type Plan struct {
 	GarbageBytes int64
 	// HidesInherited is set if objects of the kept ancestors may become hidden.
 	HidesInherited bool
+	// DefersGarbage is set if only a protection keeps some LFS object.
+	DefersGarbage bool
 
 	// packSizes is indexed like the store's packs.
 	packSizes []packSize
 	roots     *roots
+	// lfsEntries has those that have to stay visible.
+	lfsEntries revwalk.Set
 }
 
 type packSize struct{ reachableBytes, garbageBytes int64 }
 
-// ComputePlan returns nil if there is nothing to remove.
+// IsEmpty reports whether there is nothing to remove.
+func (p *Plan) IsEmpty() bool { return p.GarbageBytes == 0 && !p.HidesInherited }
+
+// ComputePlan selects what to keep.
 func (c *Collection) ComputePlan(ctx context.Context) (*Plan, error) {
 	walker := revwalk.NewWalker(c.Store, revwalk.NewContextMonitor(ctx))
 	start, err := c.findRoots(ctx, walker)
 	if err != nil {
 		return nil, err
 	}
-	plan, err := c.planKeeping(c.MinKeptCount, walker, start)
+	plan, err := c.planKeeping(ctx, c.MinKeptCount, walker, start)
 	if err != nil {
 		return nil, err
 	}
 	if keptCount := c.chooseKeptCount(plan); keptCount != c.MinKeptCount {
-		if plan, err = c.planKeeping(keptCount, walker, start); err != nil {
-			return nil, err
-		}
-	}
-	if plan.GarbageBytes == 0 && !plan.HidesInherited {
-		return nil, nil
+		return c.planKeeping(ctx, keptCount, walker, start)
 	}
 	return plan, nil
 }
@@ -119,7 +123,7 @@ func (c *Collection) chooseKeptCount(plan *Plan) int {
 
 func (c *Collection) getFirstOwnPack() int { return c.FirstPacks[len(c.FirstPacks)-1] }
 
-func (c *Collection) planKeeping(keptCount int, walker *revwalk.Walker, start *roots) (_ *Plan, err error) {
+func (c *Collection) planKeeping(ctx context.Context, keptCount int, walker *revwalk.Walker, start *roots) (_ *Plan, err error) {
 	lineage := c.Lineage
 	lineage.Ancestors = slices.Clone(lineage.Ancestors[:keptCount])
 	// The root of a restriction has to be in the kept ancestors.
@@ -147,6 +151,15 @@ func (c *Collection) planKeeping(keptCount int, walker *revwalk.Walker, start *r
 	if err != nil {
 		return nil, err
 	}
+	var newRoot *odb.Location
+	if plan.HidesInherited && len(inheritedCommits) > 0 {
+		newRoot = &inheritedCommits[0]
+	}
+	if isSafe, err := c.selectLFSEntries(ctx, plan, walker, reachable, c.FirstPacks[len(lineage.Ancestors)], newRoot); err != nil {
+		return nil, err
+	} else if !isSafe {
+		return c.planKeeping(ctx, 0, walker, start)
+	}
 	if plan.HidesInherited || keptCount < len(c.Lineage.Ancestors) {
 		plan.Lineage = &lineage
 	}
@@ -170,7 +183,7 @@ func (c *Collection) selectCopies(plan *Plan, firstPack int, reachable *revwalk.
 			case reachable.Contains(oldest) && isFirst:
 				plan.Copies.Add(location)
 				size.reachableBytes += length
-			case !reachable.Contains(oldest):
+			case !reachable.Contains(oldest) && !isLFSProtection(c.Store, location):
 				plan.Garbage.Add(oldest)
 				size.garbageBytes += length
 			}

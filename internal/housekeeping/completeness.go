@@ -41,6 +41,7 @@ func (p *Plan) IsComplete(ctx context.Context, source, result *odb.Store) (bool,
 	required.AddAll(&p.roots.commits)
 	required.AddAll(&p.roots.tags)
 	required.AddAll(&p.roots.contents)
+	required.AddAll(&p.lfsEntries)
 	return hasCopies(ctx, source, &required, result)
 }
 
@@ -67,7 +68,7 @@ func (c *Collection) KeepsInheritedObjects(ctx context.Context, plan *Plan, resu
 		for location := range iteratePack(c.Store, packIndex) {
 			if objectType := c.Store.GetType(location); objectType == object.TypeCommit || objectType == object.TypeTag {
 				commitsAndTags.Add(location)
-			} else if !c.Store.ListPacks()[packIndex].Index.IsConnected() && !c.IsTagList(location) {
+			} else if !c.Store.ListPacks()[packIndex].Index.IsConnected() && !c.IsTagList(location) && !isLFSProtection(c.Store, location) {
 				contents.Add(location)
 			}
 		}
@@ -86,7 +87,14 @@ func (c *Collection) IsTagList(location odb.Location) bool {
 // hasCopies reports whether each of the objects of source in required is visible in result.
 func hasCopies(ctx context.Context, source *odb.Store, required *revwalk.Set, result *odb.Store) (bool, error) {
 	var ids []object.ID
+	lookup := lfsLookup{ctx: ctx, store: result}
 	for location := range required.All() {
+		if source.GetLFSTag(location) != 0 {
+			if found, err := lookup.hasEntry(source.GetHash(location)); !found {
+				return false, err
+			}
+			continue
+		}
 		ids = append(ids, source.GetID(location))
 		if len(ids) == lookupBatchSize {
 			if hasObjects, err := HasObjects(ctx, result, ids); !hasObjects {

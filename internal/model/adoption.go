@@ -22,6 +22,7 @@ func (a Adoptions) Has(adoption Adoptions) bool { return a&adoption != 0 }
 
 // AdoptSettings applies the settings that change has chosen.
 func (s *RepoState) AdoptSettings(change *Change) {
+	s.LFSMode = s.LFSMode.Advance(change)
 	if change.DefaultBranch != "" {
 		s.DefaultBranch = change.DefaultBranch
 		s.Adoptions &^= AdoptsBranch

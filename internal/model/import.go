@@ -29,7 +29,7 @@ func (r *Repository) SelectBackedUpFields() Repository {
 	return Repository{
 		State: RepoState{
 			ID: s.ID, Seq: s.Seq, EffectID: s.EffectID, Format: s.Format, DefaultBranch: s.DefaultBranch, DenyForcePush: s.DenyForcePush,
-			Lineage: s.Lineage, Collected: s.Collected, ForkPoint: s.ForkPoint, ForkBranches: s.ForkBranches, Adoptions: s.Adoptions, Landing: s.Landing,
+			Lineage: s.Lineage, Collected: s.Collected, ForkPoint: s.ForkPoint, ForkBranches: s.ForkBranches, Adoptions: s.Adoptions, Landing: s.Landing, LFSMode: s.LFSMode,
 		},
 		Name: r.Name, ParentID: r.ParentID, ParentName: r.ParentName, ReadOnly: r.ReadOnly, IsSelfProtected: r.IsSelfProtected,
 		CreatedAt: r.CreatedAt, ExpiresAt: r.ExpiresAt, LastPushAt: r.LastPushAt, SizeBytes: r.SizeBytes, InheritedBytes: r.InheritedBytes,

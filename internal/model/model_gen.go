@@ -565,8 +565,8 @@ func (z *AuditRecord) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.SizeBytes == 0 {
 		zb0001Len--
@@ -612,17 +612,21 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.HasRewind == false {
+	if z.HasLFSUpload == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.MayLeaveGarbage == false {
+	if z.HasRewind == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Collection == nil {
+	if z.MayLeaveGarbage == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Collection == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -729,16 +733,21 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "LF"
+			o = append(o, 0xa2, 0x4c, 0x46)
+			o = msgp.AppendBool(o, z.HasLFSUpload)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "R"
 			o = append(o, 0xa1, 0x52)
 			o = msgp.AppendBool(o, z.HasRewind)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendBool(o, z.MayLeaveGarbage)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			if z.Collection == nil {
@@ -910,6 +919,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Format")
 				return
 			}
+		case "LF":
+			z.HasLFSUpload, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasLFSUpload")
+				return
+			}
 		case "R":
 			z.HasRewind, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -975,7 +990,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.ForkPoint.Msgsize()
 	}
-	s += 3 + msgp.StringPrefixSize + len(z.DefaultBranch) + 3 + z.Format.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
+	s += 3 + msgp.StringPrefixSize + len(z.DefaultBranch) + 3 + z.Format.Msgsize() + 3 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
 	if z.Collection == nil {
 		s += msgp.NilSize
 	} else {
@@ -2312,6 +2327,34 @@ func (z *ImportID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportID) Msgsize() (s int) {
 	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z LFSMode) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LFSMode) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = LFSMode(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LFSMode) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -4503,8 +4546,8 @@ func (z *RepoID) Msgsize() (s int) {
 func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.TTLSeconds == nil {
 		zb0001Len--
@@ -4533,6 +4576,10 @@ func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Landing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.LFSMode == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4603,6 +4650,15 @@ func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendNil(o)
 			} else {
 				o = msgp.AppendUint8(o, uint8(*z.Landing))
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "LF"
+			o = append(o, 0xa2, 0x4c, 0x46)
+			if z.LFSMode == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendUint8(o, uint8(*z.LFSMode))
 			}
 		}
 	}
@@ -4763,6 +4819,27 @@ func (z *RepoSettings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					*z.Landing = LandingMode(zb0003)
 				}
 			}
+		case "LF":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.LFSMode = nil
+			} else {
+				if z.LFSMode == nil {
+					z.LFSMode = new(LFSMode)
+				}
+				{
+					var zb0004 uint8
+					zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "LFSMode")
+						return
+					}
+					*z.LFSMode = LFSMode(zb0004)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4822,6 +4899,12 @@ func (z *RepoSettings) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint8Size
 	}
+	s += 3
+	if z.LFSMode == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint8Size
+	}
 	return
 }
 
@@ -4829,8 +4912,8 @@ func (z *RepoSettings) Msgsize() (s int) {
 func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Seq == 0 {
 		zb0001Len--
@@ -4848,37 +4931,41 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Epochs == nil {
+	if z.LFSMode == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x80
 	}
-	if z.Collected.IsZero() {
+	if z.Epochs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.ForkPoint == nil {
+	if z.Collected.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Adoptions == 0 {
+	if z.ForkPoint == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.ForkBranches == nil {
+	if z.Adoptions == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.FirstRewindSeq == 0 {
+	if z.ForkBranches == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Namespace == 0 {
+	if z.FirstRewindSeq == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.OwnerTerm == 0 {
+	if z.Namespace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.OwnerTerm == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4918,6 +5005,11 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa2, 0x4c, 0x4d)
 			o = msgp.AppendUint8(o, uint8(z.Landing))
 		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "LF"
+			o = append(o, 0xa2, 0x4c, 0x46)
+			o = msgp.AppendUint8(o, uint8(z.LFSMode))
+		}
 		// string "l"
 		o = append(o, 0xa1, 0x6c)
 		o, err = z.Lineage.MarshalMsg(o)
@@ -4925,7 +5017,7 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lineage")
 			return
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "E"
 			o = append(o, 0xa1, 0x45)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Epochs)))
@@ -4939,7 +5031,7 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Epochs[za0002].Seq)
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o, err = z.Collected.MarshalMsg(o)
@@ -4948,7 +5040,7 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "F"
 			o = append(o, 0xa1, 0x46)
 			if z.ForkPoint == nil {
@@ -4961,12 +5053,12 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "AD"
 			o = append(o, 0xa2, 0x41, 0x44)
 			o = msgp.AppendUint8(o, uint8(z.Adoptions))
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "FB"
 			o = append(o, 0xa2, 0x46, 0x42)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForkBranches)))
@@ -4974,17 +5066,17 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.ForkBranches[za0003])
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "R"
 			o = append(o, 0xa1, 0x52)
 			o = msgp.AppendUint64(o, z.FirstRewindSeq)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "w"
 			o = append(o, 0xa1, 0x77)
 			o = msgp.AppendUint64(o, z.Namespace)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "ot"
 			o = append(o, 0xa2, 0x6f, 0x74)
 			o = msgp.AppendUint64(o, z.OwnerTerm)
@@ -5057,6 +5149,16 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Landing = LandingMode(zb0002)
 			}
+		case "LF":
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LFSMode")
+					return
+				}
+				z.LFSMode = LFSMode(zb0003)
+			}
 		case "l":
 			bts, err = z.Lineage.UnmarshalMsg(bts)
 			if err != nil {
@@ -5064,26 +5166,26 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "E":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Epochs")
 				return
 			}
-			if cap(z.Epochs) >= int(zb0003) {
-				z.Epochs = (z.Epochs)[:zb0003]
+			if cap(z.Epochs) >= int(zb0004) {
+				z.Epochs = (z.Epochs)[:zb0004]
 			} else {
-				z.Epochs = make(EpochStarts, zb0003)
+				z.Epochs = make(EpochStarts, zb0004)
 			}
 			for za0002 := range z.Epochs {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Epochs", za0002)
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Epochs", za0002)
@@ -5092,13 +5194,13 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "e":
 						{
-							var zb0005 uint64
-							zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+							var zb0006 uint64
+							zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Epochs", za0002, "Epoch")
 								return
 							}
-							z.Epochs[za0002].Epoch = RecoveryEpoch(zb0005)
+							z.Epochs[za0002].Epoch = RecoveryEpoch(zb0006)
 						}
 					case "s":
 						z.Epochs[za0002].Seq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -5140,25 +5242,25 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "AD":
 			{
-				var zb0006 uint8
-				zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+				var zb0007 uint8
+				zb0007, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Adoptions")
 					return
 				}
-				z.Adoptions = Adoptions(zb0006)
+				z.Adoptions = Adoptions(zb0007)
 			}
 		case "FB":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForkBranches")
 				return
 			}
-			if cap(z.ForkBranches) >= int(zb0007) {
-				z.ForkBranches = (z.ForkBranches)[:zb0007]
+			if cap(z.ForkBranches) >= int(zb0008) {
+				z.ForkBranches = (z.ForkBranches)[:zb0008]
 			} else {
-				z.ForkBranches = make([]string, zb0007)
+				z.ForkBranches = make([]string, zb0008)
 			}
 			for za0003 := range z.ForkBranches {
 				z.ForkBranches[za0003], bts, err = msgp.ReadStringBytes(bts)
@@ -5199,7 +5301,7 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RepoState) Msgsize() (s int) {
-	s = 3 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 2 + z.Lineage.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Epochs) * (5 + msgp.Uint64Size + msgp.Uint64Size)) + 2 + z.Collected.Msgsize() + 2
+	s = 3 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 3 + msgp.Uint8Size + 2 + z.Lineage.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Epochs) * (5 + msgp.Uint64Size + msgp.Uint64Size)) + 2 + z.Collected.Msgsize() + 2
 	if z.ForkPoint == nil {
 		s += msgp.NilSize
 	} else {

@@ -33,6 +33,7 @@ type RepoSettings struct {
 	Labels        *Labels      `msg:"l,omitempty"`
 	MaxBytes      *int64       `msg:"m,omitempty"`
 	Landing       *LandingMode `msg:"LM,omitempty"`
+	LFSMode       *LFSMode     `msg:"LF,omitempty"`
 }
 
 // GetTTLSeconds returns 0 if TTLSeconds is nil.

@@ -69,6 +69,7 @@ type RepoState struct {
 	DefaultBranch string        `msg:"b"`
 	DenyForcePush bool          `msg:"d,omitempty"`
 	Landing       LandingMode   `msg:"LM,omitempty"`
+	LFSMode       LFSMode       `msg:"LF,omitempty"`
 	Lineage       Lineage       `msg:"l"`
 	Epochs        EpochStarts   `msg:"E,omitempty"`
 	// Collected holds the versions that have objects which a garbage collection has removed. Its End is
@@ -237,6 +238,8 @@ type Change struct {
 	// DefaultBranch and Format, from cluster version 5, are set only for the RepoState.Adoptions of the repository.
 	DefaultBranch string        `msg:"DB,omitempty"`
 	Format        object.Format `msg:"OF,omitempty"`
+	// HasLFSUpload, from cluster version 5, is set if the effect stores an LFS object.
+	HasLFSUpload bool `msg:"LF,omitempty"`
 	// HasRewind is set, from cluster version 3, if the effect deletes a ref or makes a forced update.
 	HasRewind bool `msg:"R,omitempty"`
 	// MayLeaveGarbage and Collection need cluster version 3. The first is set if objects may have become unreachable.

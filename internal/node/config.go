@@ -46,7 +46,7 @@ type Config struct {
 	CacheBytes, CheckpointBytes            int64
 	MaxMoves                               int
 	SlowRequestThreshold, IdleTimeout      time.Duration
-	UnreachableRetention                   time.Duration
+	UnreachableRetention, LFSProtection    time.Duration
 	GracePeriod, ZoneGracePeriod           time.Duration
 	RestoreWindow                          time.Duration
 	ShutdownDelay, ShutdownTimeout         time.Duration
@@ -68,6 +68,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--grace-period (%s) and --shutdown-timeout (%s) must be positive", c.GracePeriod, c.ShutdownTimeout)
 	case c.ZoneGracePeriod < 0 || c.ZoneGracePeriod > api.MaxRepairDeferral:
 		return fmt.Errorf("--zone-grace-period is %s, expected 0 to %s", c.ZoneGracePeriod, api.MaxRepairDeferral)
+	case c.LFSProtection < 0 || c.LFSProtection > 365*24*time.Hour:
+		return fmt.Errorf("--lfs-protection (%s) must be between 0 and a year", c.LFSProtection)
 	case c.UnreachableRetention < 0:
 		return fmt.Errorf("--unreachable-retention (%s) must not be negative", c.UnreachableRetention)
 	case c.RestoreWindow < 0:

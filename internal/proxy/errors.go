@@ -20,6 +20,10 @@ func (r *relay) sendError(err error) {
 		_, _ = r.writer.Write(pktline.AppendFlush(pktline.AppendBand(nil, pktline.ErrorBand, []byte(message)))) // The client is gone if this fails.
 		return
 	}
+	if r.isLFS {
+		r.sendLFSError(err)
+		return
+	}
 	header, body := r.writer.Header(), []byte(message)
 	if header.Set("Content-Type", "text/plain; charset=utf-8"); !r.isGit {
 		header.Set("Content-Type", "application/json")

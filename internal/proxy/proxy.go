@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"gitfleet/api"
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/smarthttp"
 )
@@ -173,6 +174,8 @@ func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	default:
 		if operation, name, isGit := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery); isGit {
 			p.serveGit(writer, request, operation, name)
+		} else if name, _, isLFS := api.MatchLFSPath(request.URL.Path); isLFS {
+			p.serveLFS(writer, request, name)
 		} else {
 			p.serveREST(writer, request)
 		}

@@ -34,6 +34,8 @@ var (
 // What is held back can be replaced by any other response. What the client has can be continued only by a response
 // that starts with the same bytes. So the client gets exactly the response of one transmission, apart from keepalives.
 type relay struct {
+	// isLFS selects the errors of Git LFS.
+	isLFS bool
 	// writer is nil if the response is only held.
 	writer http.ResponseWriter
 	isGit  bool

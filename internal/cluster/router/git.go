@@ -76,7 +76,7 @@ func (r *Router) Push(ctx context.Context, request *shardapi.PushRequest) (*mode
 }
 
 func uploadPack(ctx context.Context, leader transport.Endpoint, request *shardapi.PushRequest) (*shardapi.UploadResponse, error) {
-	upload := shardapi.PushRequest{Target: request.Target, Spool: request.Spool, AdmittedObjects: request.AdmittedObjects}
+	upload := shardapi.PushRequest{Target: request.Target, Spool: request.Spool, AdmittedObjects: request.AdmittedObjects, LFS: request.LFS}
 	upload.SpoolFormat = model.FindUpdateFormat(request.Updates)
 	if request.Landing != nil {
 		upload.Updates, upload.Landing = request.Updates, request.Landing

@@ -46,6 +46,8 @@ type spooledPush struct {
 	isSlow bool
 	// push is nil while the owner does not work on the pack.
 	push *pendingPush
+	// start begins a push of spool. isLong is set if that is still growing.
+	start func(ctx context.Context, isLong bool) *pendingPush
 }
 
 // needsFile reports whether a pack of at least size bytes bypasses the log.
@@ -60,6 +62,9 @@ func (e *pushExchange) needsFile(ctx context.Context, size int) bool {
 // serveSpooledPush serves a push whose commands are head, and whose pack is packStart followed by body.
 func (e *pushExchange) serveSpooledPush(ctx context.Context, head, packStart []byte, body io.Reader, hasSideBand bool) (err error) {
 	p := &spooledPush{pushExchange: e}
+	p.start = func(ctx context.Context, isLong bool) *pendingPush {
+		return e.startPush(ctx, p.head, new(p.spool.Extent()), isLong)
+	}
 	p.repository, err = e.Backend.Get(ctx, e.Target.AsAuxiliary())
 	if err != nil {
 		return err
@@ -97,7 +102,7 @@ func (e *pushExchange) serveSpooledPush(ctx context.Context, head, packStart []b
 }
 
 func (p *spooledPush) startPush(ctx context.Context, isLong bool) {
-	p.push = p.pushExchange.startPush(ctx, p.head, new(p.spool.Extent()), isLong)
+	p.push = p.start(ctx, isLong)
 }
 
 // cancelPush cannot interrupt a write before the spool is complete.

@@ -185,7 +185,7 @@ func (c *checker) verifyLink(index *pack.Index, depths *depthChecker, record []b
 		if actualType == object.TypeTree {
 			depths.addLink(source, position)
 		}
-	} else if location, found := c.store.FindHash(hash); found {
+	} else if location, found := c.store.FindGitObject(hash); found {
 		actualType = c.store.GetType(location)
 		if actualType == object.TypeTree {
 			depths.addStoredLink(source, location)

@@ -17,7 +17,7 @@ func (s *Store) FindGeneration(hash []byte) (uint32, bool) {
 
 // LoadBase implements pack.Repository for the visible objects.
 func (s *Store) LoadBase(hash []byte, space *spill.Space, chargeWork func(int64) error) (pack.Base, bool, error) {
-	location, found := s.FindHash(hash)
+	location, found := s.FindGitObject(hash)
 	if !found {
 		return pack.Base{}, false, nil
 	}

@@ -115,10 +115,23 @@ func (s *Store) IsVisible(location Location) bool {
 	return s.isVisible == nil || s.isVisible(location)
 }
 
-// Find returns the oldest visible copy of id.
-func (s *Store) Find(id object.ID) (Location, bool) { return s.FindHash(id[:s.format.Size()]) }
+// Find returns the oldest visible copy of the Git object id.
+func (s *Store) Find(id object.ID) (Location, bool) { return s.FindGitObject(id[:s.format.Size()]) }
 
-// FindHash is Find for a binary id.
+// FindGitObject is Find for a binary id. An id from a client takes one of the two, so that it cannot name an LFS entry.
+func (s *Store) FindGitObject(hash []byte) (Location, bool) {
+	if location, found := s.FindHash(hash); found && s.GetLFSTag(location) == 0 {
+		return location, true
+	}
+	return Location{}, false
+}
+
+// GetLFSTag returns the pack.Entry.LFSTag at location.
+func (s *Store) GetLFSTag(location Location) uint32 {
+	return s.packs[location.Pack].Index.GetLFSTag(location.Position)
+}
+
+// FindHash is FindGitObject that also finds an LFS entry.
 func (s *Store) FindHash(hash []byte) (Location, bool) {
 	if s.lookups != nil && s.isVisible == nil {
 		return s.findWithCache(hash)

@@ -55,6 +55,9 @@ func (b *IndexBuilder) Add(hash []byte, entry *Entry) {
 	encodeEntry(&record, entry)
 	b.entries.Append(record[:])
 	b.ids.Append(hash)
+	if entry.LFSTag != 0 {
+		b.index.flags |= lfsFlag
+	}
 }
 
 // AddExternal returns a link to an object in an older pack.

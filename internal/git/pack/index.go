@@ -41,6 +41,7 @@ const (
 	flagsField     = 7
 	commitDiffFlag = 1
 	connectedFlag  = 2
+	lfsFlag        = 4
 
 	// maxRecordedDepth is the value at which Entry.Depth saturates.
 	maxRecordedDepth = 1<<14 - 1
@@ -89,6 +90,8 @@ type Entry struct {
 	// TreeHeight is an upper bound of the number of nested trees from a tree downwards, itself
 	// included. It is 0 for other objects, and in indexes of release 679e562 or earlier.
 	TreeHeight int
+	// LFSTag is 0 unless the entry is no Git object, but one of package lfs. Its data is then not compressed.
+	LFSTag uint32
 }
 
 // getFanoutBits returns the number of leading id bits that select about 8 lookup rows.
@@ -202,8 +205,23 @@ func (x *Index) MarkCommitDiff(encodedIndex []byte) {
 // blobs that has no older visible copy.
 func (x *Index) IsConnected() bool { return x.flags&connectedFlag != 0 }
 
-// MarkConnected makes IsConnected true. It must precede encoding or sharing the index.
-func (x *Index) MarkConnected() { x.flags |= connectedFlag }
+// MarkConnected makes IsConnected true, unless the pack has an LFS entry. It must precede encoding or sharing the index.
+func (x *Index) MarkConnected() {
+	if !x.HasLFSEntries() {
+		x.flags |= connectedFlag
+	}
+}
+
+// HasLFSEntries reports whether an entry has an LFSTag.
+func (x *Index) HasLFSEntries() bool { return x.flags&lfsFlag != 0 }
+
+// GetLFSTag returns the Entry.LFSTag at position.
+func (x *Index) GetLFSTag(position uint32) uint32 {
+	if !x.HasLFSEntries() || x.GetType(position) != object.TypeBlob {
+		return 0
+	}
+	return byteOrder.Uint32(x.getRecord(position)[heightField:])
+}
 
 // GetPackSize returns the size of the pack, header and checksum included.
 func (x *Index) GetPackSize() int64 { return x.endOffset + int64(x.format.Size()) }
@@ -236,7 +254,7 @@ const (
 	dataSizeField = 12 // u32
 	baseField     = 16 // u32
 	commitField   = 20 // u32: word offset in the commit section
-	heightField   = 20 // u32: TreeHeight, in the record of a tree
+	heightField   = 20 // u32: TreeHeight in the record of a tree, and LFSTag in that of a blob
 )
 
 var deltaKinds = [4]Kind{1: OffsetDelta, 2: RefDelta}
@@ -258,7 +276,7 @@ func encodeEntry(record *[entryRecordSize]byte, entry *Entry) {
 	}
 	byteOrder.PutUint32(record[sizeField:], uint32(entry.Size))
 	byteOrder.PutUint32(record[dataSizeField:], uint32(entry.DataSize))
-	byteOrder.PutUint32(record[heightField:], uint32(entry.TreeHeight))
+	byteOrder.PutUint32(record[heightField:], uint32(entry.TreeHeight)|entry.LFSTag)
 	encodeResolution(record, entry)
 }
 
@@ -279,6 +297,7 @@ func (x *Index) GetEntry(position uint32) Entry {
 		Size:         int64(byteOrder.Uint32(record[sizeField:])),
 		Base:         byteOrder.Uint32(record[baseField:]),
 		Depth:        int(byteOrder.Uint16(record[typeField:]) >> 2),
+		LFSTag:       x.GetLFSTag(position),
 	}
 	entry.Length = x.GetOffset(position+1) - entry.Offset
 	entry.Kind = cmp.Or(x.getDeltaKind(position), Kind(entry.Type))

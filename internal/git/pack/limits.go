@@ -26,6 +26,9 @@ const (
 	MaxSpillBytes = 16 << 30
 )
 
+// MaxIndexedBytes bounds the offsets that an index can store.
+const MaxIndexedBytes = 1 << 40
+
 // ErrLimitExceeded reports a pack that exceeds one of the limits. It wraps ErrInvalid.
 var ErrLimitExceeded = newInvalidError("limit exceeded")
 

@@ -35,6 +35,9 @@ func (x *Index) matchEntry(source io.ReaderAt, position uint32) error {
 		header.Kind == RefDelta && header.BaseID != x.GetID(entry.Base) {
 		return fmt.Errorf("the header %x differs from the index", encoded)
 	}
+	if entry.LFSTag != 0 { // Its id is not the hash of its data.
+		return nil
+	}
 	data := OpenEntry(source, entry)
 	defer data.Close()
 	if entry.Kind.IsDelta() {

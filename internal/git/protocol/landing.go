@@ -110,6 +110,7 @@ func appendLandingOptions(buffer []byte, landings []model.Landing, index int) []
 
 // The reasons for which a REST write builds its pack again.
 const (
-	MissingObjectReason   = "missing necessary objects"
-	CollectedObjectReason = "garbage collection has removed an object that the pack depends on; push again"
+	MissingObjectReason    = "missing necessary objects"
+	MissingLFSObjectReason = "missing LFS object"
+	CollectedObjectReason  = "garbage collection has removed an object that the pack depends on; push again"
 )

@@ -164,6 +164,9 @@ func (m *merger) writePack(ctx context.Context, packOutput, indexOutput io.Write
 	if err := m.writeEntries(ctx); err != nil {
 		return err
 	}
+	if m.output.offset >= pack.MaxIndexedBytes {
+		return status.Errorf(status.LimitExceeded, "the merged pack has %d bytes, but the limit is %d", m.output.offset, int64(pack.MaxIndexedBytes))
+	}
 	tableBuffer.Release()
 	index, err := m.builder.Finish(m.output.offset, store)
 	if err != nil {
@@ -271,7 +274,7 @@ func (m *merger) getDepth(location odb.Location) int {
 
 func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 	source := m.store.GetEntry(location)
-	entry := pack.Entry{Offset: m.output.offset, Type: source.Type, Size: source.Size, TreeHeight: source.TreeHeight}
+	entry := pack.Entry{Offset: m.output.offset, Type: source.Type, Size: source.Size, TreeHeight: source.TreeHeight, LFSTag: source.LFSTag}
 	header := pack.EntryHeader{DataSize: source.DataSize}
 	isCut := hasBase && m.chooseCut(location, base, source.Size)
 	switch {

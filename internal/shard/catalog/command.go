@@ -153,6 +153,7 @@ type Pin struct {
 	DefaultBranch  string            `msg:"b"`
 	InheritedBytes int64             `msg:"z"`
 	Landing        model.LandingMode `msg:"LM,omitzero"`
+	LFSMode        model.LFSMode     `msg:"LF,omitzero"`
 	// RootID is the model.Repository.RootID of the fork. It needs cluster version 5.
 	RootID model.RepoID `msg:"RO,omitzero"`
 	// Adoptions needs cluster version 5 too.
@@ -203,6 +204,7 @@ type Commit struct {
 	ExpectedDefaultBranch string            `msg:"b"`
 	ExpectedDenyForcePush bool              `msg:"d,omitempty"`
 	ExpectedLanding       model.LandingMode `msg:"LM,omitzero"`
+	ExpectedLFSMode       model.LFSMode     `msg:"LF,omitzero"`
 	Effect                Effect            `msg:"e"`
 	// ExpectedMaxBytes is set for pushes from cluster version 4.
 	ExpectedMaxBytes *int64 `msg:"m,omitempty"`

@@ -2710,8 +2710,8 @@ func (z *Command) Msgsize() (s int) {
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.ExpectedDenyForcePush == false {
 		zb0001Len--
@@ -2721,25 +2721,29 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.ExpectedMaxBytes == nil {
+	if z.ExpectedLFSMode.IsZero() {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x20
 	}
-	if z.Pushes == nil {
+	if z.ExpectedMaxBytes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Event == nil {
+	if z.Pushes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Stages == nil {
+	if z.Event == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.CollectionResult == nil {
+	if z.Stages == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.CollectionResult == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2773,6 +2777,15 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "LF"
+			o = append(o, 0xa2, 0x4c, 0x46)
+			o, err = z.ExpectedLFSMode.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpectedLFSMode")
+				return
+			}
+		}
 		// string "e"
 		o = append(o, 0xa1, 0x65)
 		o, err = z.Effect.MarshalMsg(o)
@@ -2780,7 +2793,7 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Effect")
 			return
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			if z.ExpectedMaxBytes == nil {
@@ -2789,7 +2802,7 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, *z.ExpectedMaxBytes)
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pushes)))
@@ -2801,12 +2814,12 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendBytes(o, z.Event)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stages)))
@@ -2814,7 +2827,7 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Stages[za0002])
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			if z.CollectionResult == nil {
@@ -2882,6 +2895,12 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.ExpectedLanding.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ExpectedLanding")
+				return
+			}
+		case "LF":
+			bts, err = z.ExpectedLFSMode.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpectedLFSMode")
 				return
 			}
 		case "e":
@@ -3017,7 +3036,7 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.ExpectedDefaultBranch) + 2 + msgp.BoolSize + 3 + z.ExpectedLanding.Msgsize() + 2 + z.Effect.Msgsize() + 2
+	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.ExpectedDefaultBranch) + 2 + msgp.BoolSize + 3 + z.ExpectedLanding.Msgsize() + 3 + z.ExpectedLFSMode.Msgsize() + 2 + z.Effect.Msgsize() + 2
 	if z.ExpectedMaxBytes == nil {
 		s += msgp.NilSize
 	} else {
@@ -3652,28 +3671,32 @@ func (z *LostLayer) Msgsize() (s int) {
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Landing.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.RootID.IsZero() {
+	if z.LFSMode.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Adoptions.IsZero() {
+	if z.RootID.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.UpdateSeqs == nil {
+	if z.Adoptions.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.IsDirect == false {
+	if z.UpdateSeqs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.IsDirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3713,6 +3736,15 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "LF"
+			o = append(o, 0xa2, 0x4c, 0x46)
+			o, err = z.LFSMode.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "LFSMode")
+				return
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "RO"
 			o = append(o, 0xa2, 0x52, 0x4f)
 			o, err = z.RootID.MarshalMsg(o)
@@ -3721,7 +3753,7 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "AD"
 			o = append(o, 0xa2, 0x41, 0x44)
 			o, err = z.Adoptions.MarshalMsg(o)
@@ -3730,7 +3762,7 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.UpdateSeqs)))
@@ -3738,7 +3770,7 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.UpdateSeqs[za0001])
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendBool(o, z.IsDirect)
@@ -3801,6 +3833,12 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Landing")
 				return
 			}
+		case "LF":
+			bts, err = z.LFSMode.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LFSMode")
+				return
+			}
 		case "RO":
 			bts, err = z.RootID.UnmarshalMsg(bts)
 			if err != nil {
@@ -3852,7 +3890,7 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pin) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size + 3 + z.Landing.Msgsize() + 3 + z.RootID.Msgsize() + 3 + z.Adoptions.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.UpdateSeqs) * (msgp.Uint64Size)) + 2 + msgp.BoolSize
+	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size + 3 + z.Landing.Msgsize() + 3 + z.LFSMode.Msgsize() + 3 + z.RootID.Msgsize() + 3 + z.Adoptions.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.UpdateSeqs) * (msgp.Uint64Size)) + 2 + msgp.BoolSize
 	return
 }
 

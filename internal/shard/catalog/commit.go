@@ -95,6 +95,7 @@ func (c *Catalog) isCommitCurrent(commit *Commit, repository *model.Repository) 
 		(commit.Effect.Change.DefaultBranch == "" || state.Adoptions.Has(model.AdoptsBranch)) &&
 		state.DenyForcePush == commit.ExpectedDenyForcePush &&
 		state.Landing == commit.ExpectedLanding &&
+		state.LFSMode == commit.ExpectedLFSMode &&
 		(commit.ExpectedMaxBytes == nil || *commit.ExpectedMaxBytes == repository.MaxBytes) &&
 		(len(commit.Pushes) == 0 || CheckWritable(repository) == nil) &&
 		(!repository.IsLineageFrozen || !addsLayers(&state.Lineage, commit.Effect.Change.Lineage)) &&

@@ -74,7 +74,7 @@ func (c *Catalog) recordPinLineage(key PinKey, update *Pin) {
 func newPin(parent *model.Repository) *Pin {
 	state := &parent.State
 	pin := &Pin{
-		Seq: state.Seq, Lineage: state.Lineage, Format: state.Format, DefaultBranch: state.DefaultBranch, Landing: state.Landing,
+		Seq: state.Seq, Lineage: state.Lineage, Format: state.Format, DefaultBranch: state.DefaultBranch, Landing: state.Landing, LFSMode: state.LFSMode,
 		InheritedBytes: parent.InheritedBytes + parent.SizeBytes, Adoptions: state.Adoptions,
 	}
 	if state.Seq > 0 {
@@ -111,6 +111,7 @@ func (c *Catalog) finishFork(command *Command) Outcome {
 	fork.State.DefaultBranch = finish.Pin.DefaultBranch
 	fork.State.Adoptions = finish.Pin.Adoptions
 	fork.State.Landing = cmp.Or(fork.State.Landing, finish.Pin.Landing)
+	fork.State.LFSMode = cmp.Or(fork.State.LFSMode, finish.Pin.LFSMode)
 	if finish.Effect != nil {
 		c.appendEffect(&fork, finish.Effect)
 	}

@@ -87,6 +87,7 @@ func (c *Catalog) updateRepository(command *Command) Outcome {
 	}
 	assignIfSet(&repository.State.DenyForcePush, settings.DenyForcePush)
 	assignIfSet(&repository.State.Landing, settings.Landing)
+	assignIfSet(&repository.State.LFSMode, settings.LFSMode)
 	assignIfSet(&repository.ReadOnly, settings.ReadOnly)
 	assignIfSet(&repository.MaxBytes, settings.MaxBytes)
 	if command.Version >= model.ClusterVersion4 {

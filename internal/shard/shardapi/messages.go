@@ -2,6 +2,7 @@
 package shardapi
 
 import (
+	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 )
@@ -61,6 +62,7 @@ type CreateRequest struct {
 	TokenKeyID    uint32            `msg:",omitempty"`
 	MaxBytes      int64             `msg:",omitempty"`
 	Landing       model.LandingMode `msg:",omitempty"`
+	LFSMode       model.LFSMode     `msg:",omitzero"`
 	// Adoptions names those of DefaultBranch and Format that the client has omitted.
 	Adoptions model.Adoptions `msg:",omitempty"`
 	// Refs, in name order, and ForkPoint are those of actorapi.ForkPointRequest. They need cluster version 5.
@@ -132,6 +134,8 @@ type PushRequest struct {
 	Tag model.AdvertisementTag `msg:"T,omitempty"`
 	// Landing is nil for the push of a Git client. A landing needs cluster version 3.
 	Landing *model.LandingOptions `msg:",omitempty"`
+	// LFS is set instead of Updates. Pack or Spool then has its content, if there is any.
+	LFS *lfs.Write `msg:",omitempty"`
 	// Pack is a complete pack that travels in the log. A larger one is in
 	// Spool, which the gateway may still be writing.
 	Pack  []byte

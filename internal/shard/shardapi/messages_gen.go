@@ -3,6 +3,7 @@
 package shardapi
 
 import (
+	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
@@ -1523,8 +1524,8 @@ func (z *CreateCall) Msgsize() (s int) {
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.KeepsTags == false {
 		zb0001Len--
@@ -1542,17 +1543,21 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Refs == nil {
+	if z.LFSMode.IsZero() {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x10000
 	}
-	if z.ForkPoint == "" {
+	if z.Refs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Limits == nil {
+	if z.ForkPoint == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Limits == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1654,6 +1659,15 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Landing")
 			return
 		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "LFSMode"
+			o = append(o, 0xa7, 0x4c, 0x46, 0x53, 0x4d, 0x6f, 0x64, 0x65)
+			o, err = z.LFSMode.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "LFSMode")
+				return
+			}
+		}
 		// string "Adoptions"
 		o = append(o, 0xa9, 0x41, 0x64, 0x6f, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 		o, err = z.Adoptions.MarshalMsg(o)
@@ -1661,7 +1675,7 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Adoptions")
 			return
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Refs"
 			o = append(o, 0xa4, 0x52, 0x65, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refs)))
@@ -1673,12 +1687,12 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "ForkPoint"
 			o = append(o, 0xa9, 0x46, 0x6f, 0x72, 0x6b, 0x50, 0x6f, 0x69, 0x6e, 0x74)
 			o = msgp.AppendString(o, z.ForkPoint)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Limits"
 			o = append(o, 0xa6, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x73)
 			if z.Limits == nil {
@@ -1844,6 +1858,12 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Landing")
 				return
 			}
+		case "LFSMode":
+			bts, err = z.LFSMode.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LFSMode")
+				return
+			}
 		case "Adoptions":
 			bts, err = z.Adoptions.UnmarshalMsg(bts)
 			if err != nil {
@@ -1922,7 +1942,7 @@ func (z *CreateRequest) Msgsize() (s int) {
 	for za0001 := range z.ReadRepos {
 		s += z.ReadRepos[za0001].Msgsize()
 	}
-	s += 11 + msgp.Uint32Size + 9 + msgp.Int64Size + 8 + z.Landing.Msgsize() + 10 + z.Adoptions.Msgsize() + 5 + msgp.ArrayHeaderSize
+	s += 11 + msgp.Uint32Size + 9 + msgp.Int64Size + 8 + z.Landing.Msgsize() + 8 + z.LFSMode.Msgsize() + 10 + z.Adoptions.Msgsize() + 5 + msgp.ArrayHeaderSize
 	for za0002 := range z.Refs {
 		s += z.Refs[za0002].Msgsize()
 	}
@@ -4446,8 +4466,8 @@ func (z *PushGrantsCall) Msgsize() (s int) {
 func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -4492,6 +4512,10 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Landing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.LFS == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4602,6 +4626,19 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Landing.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Landing")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "LFS"
+			o = append(o, 0xa3, 0x4c, 0x46, 0x53)
+			if z.LFS == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.LFS.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "LFS")
 					return
 				}
 			}
@@ -4796,6 +4833,23 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "LFS":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.LFS = nil
+			} else {
+				if z.LFS == nil {
+					z.LFS = new(lfs.Write)
+				}
+				bts, err = z.LFS.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LFS")
+					return
+				}
+			}
 		case "Pack":
 			z.Pack, bts, err = msgp.ReadBytesBytes(bts, z.Pack)
 			if err != nil {
@@ -4875,6 +4929,12 @@ func (z *PushRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Landing.Msgsize()
+	}
+	s += 4
+	if z.LFS == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LFS.Msgsize()
 	}
 	s += 5 + msgp.BytesPrefixSize + len(z.Pack) + 6
 	if z.Spool == nil {

@@ -7,16 +7,20 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/budget"
+	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
 
-// adoptFormat lets updates select the object format, if none was chosen and no earlier mutation of the batch was
-// accepted. The selection has an effect only if one of updates is accepted.
-func (d *effectBuilder) adoptFormat(ctx context.Context, updates []model.RefUpdate) {
+// adoptFormat lets mutation select the object format, if none was chosen and no earlier mutation of the batch was
+// accepted. The selection has an effect only if mutation changes something.
+func (d *effectBuilder) adoptFormat(ctx context.Context, mutation *actorapi.Mutation) {
 	if !d.state.Adoptions.Has(model.AdoptsFormat) || !d.isEmpty() {
 		return
 	}
-	format := model.FindUpdateFormat(updates)
+	format := model.FindUpdateFormat(mutation.Updates)
+	if mutation.LFS != nil {
+		format = mutation.LFS.Format
+	}
 	d.state, d.inherited = new(*d.state), new(*d.inherited) // The request and the committed version keep theirs.
 	d.state.Format, d.inherited.format, d.change.Format = format, format, format
 	d.store = d.host.newStore(d.inherited, nil).WithAccount(budget.FromContext(ctx))

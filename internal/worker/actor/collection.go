@@ -39,7 +39,7 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	input := &housekeeping.Collection{
 		Store: store, Lineage: inherited.lineage, Roots: listTargets(committed.refs), IsProtected: func(odb.Location) bool { return false },
 		MinKeptCount: len(inherited.layers) - len(request.DependentCounts), MaxKeptCount: maxKeptCount,
-		DependentCounts: request.DependentCounts, IsImmediate: request.IsImmediate, OpenChangeTable: h.newInheritedTableOpener(ctx, store, inherited),
+		DependentCounts: request.DependentCounts, IsImmediate: request.IsImmediate, Time: request.Time / 1000, OpenChangeTable: h.newInheritedTableOpener(ctx, store, inherited),
 	}
 	for layerCount := range len(inherited.layers) + 1 {
 		input.FirstPacks = append(input.FirstPacks, inherited.countPacks(layerCount))
@@ -53,8 +53,8 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		}
 	}
 	plan, err := input.ComputePlan(ctx)
-	if plan == nil {
-		return &actorapi.StageResponse{}, err
+	if err != nil || plan.IsEmpty() {
+		return &actorapi.StageResponse{DefersGarbage: err == nil && plan.DefersGarbage}, err
 	}
 	work := &pendingPack{
 		Compaction: committed.describeOwnPacks(max(plan.FirstPack, len(inherited.packs)), len(store.ListPacks())),
@@ -100,6 +100,7 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	}
 	response := newStageResponse(work)
 	response.RemovedObjectCount, response.RemovedBytes = int64(plan.Garbage.Len()), plan.GarbageBytes
+	response.DefersGarbage = plan.DefersGarbage
 	return response, nil
 }
 
@@ -223,6 +224,9 @@ func (d *effectBuilder) addCollection(ctx context.Context, work *pendingPack) er
 		return err
 	}
 	if isComplete, err := collected.isComplete(ctx, work.Collection, newerPackCount); !isComplete {
+		return err
+	}
+	if isKept, err := housekeeping.KeepsLFSDependencies(ctx, d.store, collected.store, newerPackCount); !isKept {
 		return err
 	}
 	// Absorbed layers may have objects that became unreachable too recently.

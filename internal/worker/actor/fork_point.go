@@ -33,6 +33,9 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 	if err != nil {
 		return nil, err
 	}
+	if isSafe, err := visibility.NewChecker(ctx, parent.store).CanRestrictTo(start.ID); !isSafe {
+		return nil, cmp.Or(err, errDanglingHistory)
+	}
 	changes := []layer.RefChange{{Entry: layer.RefEntry{Ref: start}}}
 	defaultBranch, isBranch := strings.CutPrefix(start.Name, protocol.BranchPrefix)
 	commit, _ := parent.store.Find(cmp.Or(start.Peeled, start.ID))

@@ -18,6 +18,9 @@ func (h *Host) SearchObjects(ctx context.Context, request *actorapi.SearchReques
 		return nil, err
 	}
 	store := searched.getStore(ctx)
+	if isFound, err := hasLFSObject(ctx, store, request.IDs); isFound || err != nil {
+		return &actorapi.SearchResponse{IsFound: isFound}, err
+	}
 	ids := slices.DeleteFunc(slices.Clone(request.IDs), func(id object.ID) bool {
 		return len(id.Bytes()) != request.Repo.Format.Size()
 	})

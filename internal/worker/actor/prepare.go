@@ -109,8 +109,10 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 			break
 		}
 		changeCount := len(d.effect.Changes)
-		d.adoptFormat(ctx, request.Mutations[index].Updates)
-		if mutation := &request.Mutations[index]; mutation.Landing.SharesParent() {
+		d.adoptFormat(ctx, &request.Mutations[index])
+		if mutation := &request.Mutations[index]; mutation.LFS != nil {
+			response.Results[index], err = d.addLFSWrite(ctx, index, mutation)
+		} else if mutation.Landing.SharesParent() {
 			response.Results[index], err = d.addParentUpdate(ctx, mutation)
 		} else {
 			response.Results[index], err = d.addPush(ctx, index, mutation, pendingPacks[index])

@@ -65,7 +65,7 @@ func (p *push) decideTargets(ctx context.Context, work *pendingPack) (model.Push
 	if err != nil {
 		return model.PushResult{}, err
 	}
-	if err := p.chargeChanges(); err != nil {
+	if err := cmp.Or(p.chargeChanges(), p.checkLFSObjects(ctx)); err != nil {
 		return model.PushResult{}, err
 	}
 	if p.checkCreations(changes); !p.isRejected() {

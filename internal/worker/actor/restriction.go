@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 
+	"gitfleet/internal/git/lfsstore"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
@@ -104,6 +105,11 @@ func (e *fetchEnvironment) buildReachableSet(store *odb.Store, spec *deriveSpec)
 	if err != nil {
 		return nil, err
 	}
+	parts, err := lfsstore.SelectLinked(e.ctx, store, reachable.All())
+	if err != nil {
+		return nil, err
+	}
+	reachable.AddAll(&parts)
 	return reachable.MarshalBinary()
 }
 

@@ -7,6 +7,7 @@
 package actorapi
 
 import (
+	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 )
@@ -98,6 +99,9 @@ type Mutation struct {
 	Landing *model.LandingOptions `msg:",omitempty"`
 	// Parent is set if Landing.SharesParent, unless the parent has refused the pin.
 	Parent *ParentVersion `msg:",omitempty"`
+	// LFS is set instead of Updates. Its content is in Pack or in LFSExtent.
+	LFS       *lfs.Write    `msg:",omitempty"`
+	LFSExtent *model.Extent `msg:",omitempty"`
 	// At most one of Pack (a complete pack that travels in the log) and PendingPack (StageResponse.PendingPack) is set.
 	Pack        []byte
 	PendingPack []byte `msg:"Staged"`
@@ -212,6 +216,8 @@ type CollectionRequest struct {
 	PinnedSeqs []uint64
 	// RestoredSeq is the last version that a restore from a backup has written, or 0.
 	RestoredSeq uint64
+	// Time has certainly passed, in Unix milliseconds. The protections of LFS objects that ended by then do not apply.
+	Time int64
 }
 
 // MaxFormerTargets bounds an element of StageRequest.FormerTargets.
@@ -234,6 +240,8 @@ type StageResponse struct {
 	FlatteningError string
 	// RemovedObjectCount and RemovedBytes describe the result of a collection.
 	RemovedObjectCount, RemovedBytes int64
+	// DefersGarbage asks for a later collection, because only a protection has kept an LFS object.
+	DefersGarbage bool
 	// IncludedPushes has, in ascending order, the indexes in StageRequest.Batch of the pushes whose objects the pack has.
 	IncludedPushes []int `msg:",omitempty"`
 	// UnpackError is the reason why Ingest rejected the pack.

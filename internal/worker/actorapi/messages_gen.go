@@ -3,6 +3,7 @@
 package actorapi
 
 import (
+	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 
@@ -243,9 +244,9 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "IsImmediate"
-	o = append(o, 0x86, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
+	o = append(o, 0x87, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
 	o = msgp.AppendBool(o, z.IsImmediate)
 	// string "MarkSeq"
 	o = append(o, 0xa7, 0x4d, 0x61, 0x72, 0x6b, 0x53, 0x65, 0x71)
@@ -268,6 +269,9 @@ func (z *CollectionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RestoredSeq"
 	o = append(o, 0xab, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.RestoredSeq)
+	// string "Time"
+	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -351,6 +355,12 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RestoredSeq")
 				return
 			}
+		case "Time":
+			z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -365,7 +375,7 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectionRequest) Msgsize() (s int) {
-	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 15 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 12 + msgp.Uint64Size
+	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 15 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 12 + msgp.Uint64Size + 5 + msgp.Int64Size
 	return
 }
 
@@ -2283,8 +2293,8 @@ func (z *LoggedRowsRequest) Msgsize() (s int) {
 func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -2305,6 +2315,14 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Parent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.LFS == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.LFSExtent == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2387,6 +2405,32 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "SizeBytes"
 				o = append(o, 0xa9, 0x53, 0x69, 0x7a, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
 				o = msgp.AppendInt64(o, z.Parent.SizeBytes)
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "LFS"
+			o = append(o, 0xa3, 0x4c, 0x46, 0x53)
+			if z.LFS == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.LFS.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "LFS")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "LFSExtent"
+			o = append(o, 0xa9, 0x4c, 0x46, 0x53, 0x45, 0x78, 0x74, 0x65, 0x6e, 0x74)
+			if z.LFSExtent == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.LFSExtent.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "LFSExtent")
+					return
+				}
 			}
 		}
 		// string "Pack"
@@ -2553,6 +2597,40 @@ func (z *Mutation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "LFS":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.LFS = nil
+			} else {
+				if z.LFS == nil {
+					z.LFS = new(lfs.Write)
+				}
+				bts, err = z.LFS.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LFS")
+					return
+				}
+			}
+		case "LFSExtent":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.LFSExtent = nil
+			} else {
+				if z.LFSExtent == nil {
+					z.LFSExtent = new(model.Extent)
+				}
+				bts, err = z.LFSExtent.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LFSExtent")
+					return
+				}
+			}
 		case "Pack":
 			z.Pack, bts, err = msgp.ReadBytesBytes(bts, z.Pack)
 			if err != nil {
@@ -2604,6 +2682,18 @@ func (z *Mutation) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 8 + z.Parent.Lineage.Msgsize() + 10 + msgp.Int64Size
+	}
+	s += 4
+	if z.LFS == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LFS.Msgsize()
+	}
+	s += 10
+	if z.LFSExtent == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LFSExtent.Msgsize()
 	}
 	s += 5 + msgp.BytesPrefixSize + len(z.Pack) + 7 + msgp.BytesPrefixSize + len(z.PendingPack)
 	return
@@ -3811,12 +3901,12 @@ func (z *StageRequest) Msgsize() (s int) {
 func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.IncludedPushes == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3851,7 +3941,10 @@ func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "RemovedBytes"
 		o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 		o = msgp.AppendInt64(o, z.RemovedBytes)
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		// string "DefersGarbage"
+		o = append(o, 0xad, 0x44, 0x65, 0x66, 0x65, 0x72, 0x73, 0x47, 0x61, 0x72, 0x62, 0x61, 0x67, 0x65)
+		o = msgp.AppendBool(o, z.DefersGarbage)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "IncludedPushes"
 			o = append(o, 0xae, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x64, 0x50, 0x75, 0x73, 0x68, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedPushes)))
@@ -3939,6 +4032,12 @@ func (z *StageResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RemovedBytes")
 				return
 			}
+		case "DefersGarbage":
+			z.DefersGarbage, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DefersGarbage")
+				return
+			}
 		case "IncludedPushes":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3982,6 +4081,6 @@ func (z *StageResponse) Msgsize() (s int) {
 	for za0001 := range z.Extents {
 		s += z.Extents[za0001].Msgsize()
 	}
-	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 10 + msgp.BoolSize + 16 + msgp.StringPrefixSize + len(z.FlatteningError) + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 15 + msgp.ArrayHeaderSize + (len(z.IncludedPushes) * (msgp.IntSize)) + 12 + msgp.StringPrefixSize + len(z.UnpackError)
+	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 10 + msgp.BoolSize + 16 + msgp.StringPrefixSize + len(z.FlatteningError) + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 14 + msgp.BoolSize + 15 + msgp.ArrayHeaderSize + (len(z.IncludedPushes) * (msgp.IntSize)) + 12 + msgp.StringPrefixSize + len(z.UnpackError)
 	return
 }

@@ -38,6 +38,9 @@ func (r *request) sendArchive() error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkLFSObjects(root); err != nil {
+		return err
+	}
 	r.pinRevisions(map[string]odb.Location{"ref": source})
 	if !r.account.IsLimited() {
 		return r.writeArchive(r, source, root)
@@ -101,7 +104,8 @@ func (r *request) measureArchive(root object.ID) (size int64, err error) {
 	err = r.walkTree("", root, func(path string, child diff.Node) error {
 		size += tarBlockBytes + int64(len(r.query.Get("prefix"))+len(path))
 		if location, found := r.store.Find(child.ID); found {
-			size += r.store.GetEntry(location).Size
+			file, _ := r.findFileContent(path, location) // writeNode reports a failure.
+			size += file.size
 		}
 		if size > maxSharedArchiveBytes {
 			return budget.ErrOverLimit
@@ -171,12 +175,16 @@ func (a *archiveWriter) writeNode(path string, child diff.Node) error {
 		header.Typeflag, header.Linkname, header.Mode = tar.TypeSymlink, string(target), 0o777
 		return a.tar.WriteHeader(header)
 	}
-	header.Size = size
+	file, err := a.findFileContent(path, location)
+	if err != nil {
+		return err
+	}
+	header.Size = file.size
 	if child.Mode == object.ModeFile {
 		header.Mode = 0o644
 	}
 	if err := a.tar.WriteHeader(header); err != nil {
 		return err
 	}
-	return a.copyBlob(a.tar, location, a.buffer)
+	return a.copyFile(a.tar, file, a.buffer)
 }

@@ -53,6 +53,9 @@ var handlers = map[string]func(*request) error{
 	"/known-commits": (*request).sendKnownCommits,
 	"/archive":       (*request).sendArchive,
 	"/build-commit":  (*request).sendBuiltCommit,
+	"/lfs-sizes":     (*request).sendLFSSizes,
+	"/lfs-plan":      (*request).sendLFSPlan,
+	"/lfs-pointers":  (*request).sendLFSPointers,
 }
 
 // Serve answers httpRequest from view, unless it returns an error. That may follow part of the response.

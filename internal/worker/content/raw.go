@@ -23,9 +23,13 @@ func (r *request) sendRawFile() error {
 	if err := r.account.Charge(streamBytes); err != nil {
 		return err
 	}
+	file, err := r.findFileContent(r.query.Get("path"), location)
+	if err != nil {
+		return err
+	}
 	r.pinRevisions(map[string]odb.Location{"ref": source})
-	r.writer.Header().Set("Content-Length", strconv.FormatInt(r.store.GetEntry(location).Size, 10))
-	return r.copyBlob(r, location, nil)
+	r.writer.Header().Set("Content-Length", strconv.FormatInt(file.size, 10))
+	return r.copyFile(r, file, nil)
 }
 
 // copyBlob streams a blob of any size through buffer, which may be nil.

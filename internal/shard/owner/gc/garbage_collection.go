@@ -194,7 +194,7 @@ func (l Leader) attemptCollection(id model.RepoID, isImmediate bool, requester *
 	if (collection.MarkSeq > 0 || collection.HasExpiredMark) && current.GarbageMark != nil {
 		_, err = l.Propose(&catalog.Command{FinishCollection: &model.LayerID{Repo: id, Seq: collection.MarkSeq}})
 	}
-	if needsMark && err == nil {
+	if (needsMark || removed.DefersGarbage) && err == nil {
 		err = l.markGarbage(id)
 	}
 	if err != nil && len(removed.PendingPack) > 0 {
@@ -204,7 +204,7 @@ func (l Leader) attemptCollection(id model.RepoID, isImmediate bool, requester *
 }
 
 func (l Leader) NewCollectionRequest(repository *model.Repository, ancestors fork.AncestorStates, isImmediate bool) (request *actorapi.CollectionRequest, err error) {
-	request = &actorapi.CollectionRequest{IsImmediate: isImmediate, DependentCounts: ancestors.CountDependents(repository)}
+	request = &actorapi.CollectionRequest{IsImmediate: isImmediate, DependentCounts: ancestors.CountDependents(repository), Time: l.GetEarliestTime()}
 	mark := repository.GarbageMark
 	if isImmediate {
 		request.MarkSeq = repository.State.Seq

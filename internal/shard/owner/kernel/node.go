@@ -37,6 +37,8 @@ type Config struct {
 	RestoreWindow time.Duration
 	// UnreachableRetention is how long an unreachable object stays readable.
 	UnreachableRetention time.Duration
+	// LFSProtection is how long an upload, or the answer that an object is already stored, protects an LFS object.
+	LFSProtection time.Duration
 	// MaxRepositoryBytes limits the repositories that have no MaxBytes.
 	MaxRepositoryBytes int64
 

@@ -47,7 +47,7 @@ func (l Leader) CommitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 	l.RecordRequest(&request.Target)
 	write := &QueuedWrite{Call: call}
 	response, err := l.submitPush(ctx, repository, write)
-	if err == nil {
+	if err == nil && request.LFS == nil {
 		l.recordRaceOutcome(request, response)
 		l.service.read.Bind(l.Leader).RecordLandedSources(ctx, repository.State.ID, call, response)
 	}
@@ -70,6 +70,11 @@ func (l Leader) submitPush(ctx context.Context, repository *model.Repository, wr
 		}
 		write.Mutation.Parent = parent
 	}
+	if request.LFS != nil {
+		if err := l.setLFSWrite(write); err != nil {
+			return nil, err
+		}
+	}
 	if call.Upload != 0 {
 		return l.publishUpload(repository.State.ID, write)
 	}
@@ -77,7 +82,7 @@ func (l Leader) submitPush(ctx context.Context, repository *model.Repository, wr
 	if err := limiter.Get().AdmitRequest(ctx, key, limiter.RequestCost+limiter.EstimateMessageCost(request.Msgsize())); err != nil {
 		return nil, err
 	}
-	if len(request.Pack) <= model.MaxInlinePackBytes {
+	if len(request.Pack) <= model.MaxInlinePackBytes && request.LFS == nil {
 		defer limiter.Get().BeginPush(key).End()
 		return l.State.submitSmallPush(repository.State.ID, write)
 	}
@@ -217,7 +222,7 @@ func (l Leader) addPushConditions(command *catalog.Command, repository *model.Re
 func (l Leader) newCommitCommand(state *model.RepoState, batch []*QueuedWrite, prepared *actorapi.PrepareResponse) (*catalog.Command, error) {
 	commit := &catalog.Commit{
 		Repo: state.ID, ExpectedSeq: state.Seq,
-		ExpectedDefaultBranch: state.DefaultBranch, ExpectedDenyForcePush: state.DenyForcePush, ExpectedLanding: state.Landing,
+		ExpectedDefaultBranch: state.DefaultBranch, ExpectedDenyForcePush: state.DenyForcePush, ExpectedLanding: state.Landing, ExpectedLFSMode: state.LFSMode,
 		Effect: catalog.Effect{Change: prepared.Change, Data: prepared.Effect}, Event: prepared.Event,
 	}
 	for _, index := range prepared.RowMutations {

@@ -30,6 +30,9 @@ func (l Leader) uploadSpool(ctx context.Context, call *shardapi.PushCall) (*shar
 	}
 	response, err := s.BuildAndReplicate(ctx, request.Spool, func() (*actorapi.StageResponse, error) {
 		stageRequest := s.NewRequest(repository)
+		if request.LFS != nil {
+			return l.storeLFSSpool(ctx, *request.Spool, request.LFS, stageRequest)
+		}
 		stageRequest.AdmittedObjects = request.AdmittedObjects
 		if stageRequest.Repo.Adoptions.Has(model.AdoptsFormat) {
 			// If another format is adopted meanwhile, the actor rejects the updates before it opens the pack.
@@ -81,7 +84,11 @@ func (l Leader) publishUpload(repo model.RepoID, write *QueuedWrite) (response *
 		return nil, err
 	}
 	defer write.stage.Release()
-	write.Mutation.PendingPack = write.stage.PendingPack
+	if write.Mutation.LFS != nil {
+		write.Mutation.LFSExtent = &write.stage.Extents[0]
+	} else {
+		write.Mutation.PendingPack = write.stage.PendingPack
+	}
 	if response, err = l.State.Writes.Submit(repo, write, l.State.RunBatch); err == nil {
 		failpoint.WaitIfHeld(failpoint.Published)
 	}

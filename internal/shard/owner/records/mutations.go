@@ -33,7 +33,7 @@ func (l Leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	repository := &model.Repository{
 		State: model.RepoState{
 			ID: model.NewRepoID(l.ShardID), Format: request.Format,
-			DefaultBranch: request.DefaultBranch, DenyForcePush: request.DenyForcePush, Landing: request.Landing,
+			DefaultBranch: request.DefaultBranch, DenyForcePush: request.DenyForcePush, Landing: request.Landing, LFSMode: request.LFSMode,
 		},
 		Name: request.Target.Name, ReadOnly: request.ReadOnly, Labels: request.Labels, ReadRepos: request.ReadRepos, MaxBytes: request.MaxBytes,
 		CreatedAt: now.Latest, ExpiresAt: catalog.ComputeExpiry(now.Latest, request.TTLSeconds),

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/gateway/gitservice"
+	"gitfleet/internal/git/lfs"
+	"gitfleet/internal/limiter"
+	"gitfleet/internal/model"
+	"gitfleet/internal/proxy/tunnel"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+// minOfferedLFSBytes is the size from which a proxy's cache saves more than the round trip of an offer.
+const minOfferedLFSBytes = 256 << 10
+
+func (s *Server) uploadLFSObject(c *call) error {
+	size, err := strconv.ParseInt(c.request.URL.Query().Get("size"), 10, 64)
+	if err != nil {
+		return status.Errorf(status.Invalid, "the URL lacks the parameter size: use the href of a batch response")
+	}
+	pointer, err := parseLFSPointer(c.request.PathValue("oid"), size)
+	if err != nil {
+		return err
+	}
+	repository, err := s.getLFSUploadTarget(c)
+	if err != nil {
+		return err
+	}
+	return c.sendEmpty(http.StatusOK, c.UploadLFSObject(c.ctx, repository, repository.State.Format, pointer, openBody(c.ctx, c.writer, c.request)))
+}
+
+func (s *Server) findLFSContent(c *call, target shardapi.Target, oid lfs.OID) (*gitservice.LFSContent, error) {
+	return s.git.FindLFSContent(func() (*model.Plan, error) {
+		encoded, err := s.exchangeContent(c, target, "/lfs-plan", oid)
+		plan := new(model.Plan)
+		if err == nil {
+			_, err = plan.UnmarshalMsg(encoded)
+		}
+		return plan, err
+	})
+}
+
+func (s *Server) downloadLFSObject(c *call) error {
+	oid, err := lfs.ParseOID(c.request.PathValue("oid"))
+	if err != nil {
+		return markInvalid(err)
+	}
+	content, err := s.findLFSContent(c, c.Target, oid)
+	if err != nil {
+		return err
+	}
+	header, statusCode := c.writer.Header(), http.StatusOK
+	start, end, isPartial := parseRange(c.request.Header.Get("Range"), content.Size)
+	if isPartial && start >= end {
+		header.Set("Content-Range", fmt.Sprint("bytes */", content.Size))
+		return c.sendEmpty(http.StatusRequestedRangeNotSatisfiable, nil)
+	}
+	if end-start > admission.SmallResponseBytes {
+		limiter.FindSlot(c.writer).BeginTransfer(c.Target.Name)
+		if err := c.Reservation.BeginTransfer(c.ctx, content.EstimateMemory()); err != nil {
+			return err
+		}
+	}
+	return content.SendRange(c.ctx, c.writer, start, end, func() (bool, error) {
+		c.Reservation.Leave()
+		if isPartial {
+			statusCode = http.StatusPartialContent
+			header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", start, end-1, content.Size))
+		}
+		header.Set("Accept-Ranges", "bytes")
+		header.Set("Content-Length", strconv.FormatInt(end-start, 10))
+		c.beginResponse(statusCode, "application/octet-stream")
+		exchange, isTunneled := c.writer.(*tunnel.Exchange)
+		if !isTunneled || !exchange.Head.HasPackCache || end-start < max(content.Size, minOfferedLFSBytes) {
+			return true, nil
+		}
+		isCached, err := exchange.OfferPack(sha256.Sum256(append([]byte("lfs"), oid[:]...)), content.Size)
+		return !isCached, err
+	})
+}
+
+// parseRange returns the bytes [start, end) that a Range header selects of size bytes. As RFC 9110 allows,
+// it selects all for a malformed header or several ranges.
+func parseRange(header string, size int64) (start, end int64, isPartial bool) {
+	text, hasUnit := strings.CutPrefix(header, "bytes=")
+	firstText, lastText, hasDash := strings.Cut(text, "-")
+	first, firstErr := strconv.ParseUint(firstText, 10, 62)
+	last, lastErr := strconv.ParseUint(lastText, 10, 62)
+	switch {
+	case !hasUnit || !hasDash:
+	case firstText == "" && lastErr == nil:
+		return max(size-int64(last), 0), size, true
+	case firstErr == nil && lastText == "":
+		return int64(first), size, true
+	case firstErr == nil && lastErr == nil && first <= last:
+		return int64(first), min(int64(last)+1, size), true
+	}
+	return 0, size, false
+}
+
+// copyLFSObjects precedes a merge that copies the commits of source after common. It gives the repository of record the
+// LFS objects that those point to, as git-lfs does before a push. An object that source lacks too is left out.
+func (s *Server) copyLFSObjects(c *call, record *model.Repository, source mergeSource, common []string, isSquashed bool) error {
+	if s.requireLFSVersion("") != nil {
+		return nil // No repository has an object yet.
+	}
+	query := actorapi.LFSPointersQuery{Tip: source.commit, Excluded: common, IsSquashed: isSquashed}
+	pointers, err := readContent[[]lfs.Pointer](s, c, source.target, "/lfs-pointers", query)
+	for len(pointers) > 0 && err == nil {
+		batch := pointers[:min(len(pointers), lfs.MaxBatchPointers)]
+		pointers = pointers[len(batch):]
+		var isStored []bool
+		isStored, err = c.ProtectLFSObjects(c.ctx, batch)
+		for index := 0; index < len(isStored) && err == nil; index++ {
+			if !isStored[index] {
+				err = s.copyLFSObject(c, record, source, batch[index])
+			}
+		}
+	}
+	if status.GetCode(err) == status.OutcomeUnknown {
+		return status.Errorf(status.Unavailable, "copy the LFS objects of the source: %v; no ref was changed", err)
+	}
+	return err
+}
+
+func (s *Server) copyLFSObject(c *call, record *model.Repository, source mergeSource, pointer lfs.Pointer) error {
+	content, err := s.findLFSContent(c, source.target, pointer.OID)
+	if err != nil {
+		return err
+	}
+	reader, writer := io.Pipe()
+	sent := make(chan error, 1)
+	go func() {
+		err := content.SendRange(c.ctx, writer, 0, content.Size, nil)
+		writer.CloseWithError(err)
+		sent <- err
+	}()
+	err = c.UploadLFSObject(c.ctx, record, source.format, pointer, reader)
+	reader.Close()
+	if sendErr := <-sent; status.GetCode(err) == status.Invalid && sendErr != nil {
+		return newInterruptedError(sendErr)
+	}
+	return err
+}
