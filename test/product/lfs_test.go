@@ -313,7 +313,7 @@ func TestLFS_throughTheProxyAndItsCache(t *testing.T) {
 	for _, name := range []string{"team/base", "team/fork"} {
 		requireFile(t, testcluster.CloneLFSWorkTree(t, proxy.GetRemote(name)), "model.bin", content)
 	}
-	require.Equal(t, float64(len(content)), proxy.ReadMetric("CACHEMETRIC"))
+	require.Equal(t, float64(len(content)), proxy.ReadMetric("gitfleet_proxy_cache_hit_bytes_total"))
 	f.Nodes[0].CreateRepository("team/other")
 	_, err := proxy.TryDownloadLFSObject("team/other", testcluster.NewLFSPointer(content))
 	require.ErrorContains(t, err, "404")

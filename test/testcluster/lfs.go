@@ -41,15 +41,15 @@ func NewLFSPointer(content []byte) lfs.Pointer {
 
 // SendLFS sends body to a path below the LFS endpoint of the repository name. header has alternating names and values.
 func (c *Client) SendLFS(method, name, path string, body []byte, header ...string) (*Response, error) {
-	request, err := http.NewRequestWithContext(c.t.Context(), method, c.URL+"/"+name+".git/info/lfs/"+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(c.t.Context(), method, c.baseURL+"/"+name+".git/info/lfs/"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+c.Token)
+	request.Header.Set("Authorization", "Bearer "+c.token)
 	for index := 0; index < len(header); index += 2 {
 		request.Header.Set(header[index], header[index+1])
 	}
-	received, err := (&http.Client{Timeout: Timeout}).Do(request)
+	received, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
