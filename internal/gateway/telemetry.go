@@ -46,7 +46,7 @@ type operationMetrics struct {
 // metricsByOperation has the series of each gitservice.WorkClass.Operation.
 var metricsByOperation = func() map[string]*operationMetrics {
 	metrics := map[string]*operationMetrics{}
-	for _, name := range append(trafficOperations, "feed", "backup", "admin") {
+	for _, name := range append(trafficOperations, "lfs", "feed", "backup", "admin") {
 		metrics[name] = &operationMetrics{name: name, latency: latencyHistograms.WithLabelValues(name).(prometheus.Histogram)}
 	}
 	return metrics

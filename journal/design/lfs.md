@@ -1,0 +1,54 @@
+# Git LFS objects as pack entries
+
+## Problem
+
+One LFS pointer in a task's repository made `git clone` fail, and removing the pointers changes the commit ids. Other hosts keep LFS
+objects in a second store, and have lost them in forks or shown them to anyone who knew an id. Here an object has to follow a repository
+through forks, restricted forks, updates from the parent, compaction, flattening, collection, restore, backup, salvage, repair and failover.
+
+## Invariant
+
+An LFS object is a list of entries, its parts, in an ordinary pack, and **a pointer blob links to the parts as a tree links to a blob**. So:
+
+1. Whatever copies, merges, inherits, counts or repairs packs does the same for LFS objects, without knowing of them.
+2. An object is visible if it has a copy after the restricted layers, or if the root of the restriction reaches a pointer to it.
+3. A visible object stays visible for as long as a pointer blob to it does, or a protection of it lasts.
+4. No Git client can name or receive a part. `odb.Store.Find`, the links of a pushed pack and its delta bases do not find one, and a
+   pack that has one is never marked connected, which is what lets a fetch take a pack without a walk.
+
+The id of a part is a hash of the LFS id and the part's index, with a prefix that no Git object has. A field of the index record that only trees
+used marks the entry. Its data is not compressed, so a download is a range of an extent. A part has 256 MiB, because an index stores sizes in 32 bits.
+
+A protection is an empty entry whose mark is its end, by the owner's estimate of the cluster's clock, and whose id is the object's id masked with
+that time. A collection therefore reads protections from the indexes alone. Writing one is an effect like a push, so it and the check
+of `require_lfs_objects` are ordered against a collection by the sequence number. A collection that finds, when it commits, that a
+newer pack points to or protects an object that it would remove is discarded.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One extent and one catalog row for each object, kept by the reference table | Rejected. 100,000 small objects are 100,000 files on each replica. A lookup asks the shard of every ancestor. Flattening, collection of deleted ancestors, backup and salvage each need new code |
+| A second list of packs in each layer | Rejected. An effect retires one range of packs and a stage has four extents, so every rewrite would have had to be written twice |
+| Real blobs and a tree, named by hidden refs | Rejected. Each byte is hashed twice and framed by zlib, restricted layers contribute no refs, and 100,000 refs stay in an actor's memory |
+| **Marked entries in the same packs** | Chosen. Backup, salvage, repair, scrub, quota, compaction, flattening and forks needed no change |
+
+The price is that a collection rewrites every pack from the oldest one with garbage, LFS objects included.
+
+## The hole in rule 2
+
+A restricted fork can commit a pointer to a hidden object once `require_lfs_objects` is off. That grants nothing, because the root does not reach
+the commit. But three operations install a new root above an old one, and the new root would reach it:
+
+| Operation | What it does instead |
+|---|---|
+| A restricted fork of a restricted fork | It is refused if its history has a later pointer to an object that the parent cannot read |
+| An update from the parent that shares its layers | It copies the commits and the visible objects |
+| A collection that restricts the inherited layers | It keeps no ancestor, and copies what it reaches |
+
+The first two treat absent and hidden objects alike, so the refusal reveals nothing. Rejecting such a pointer at the push would have been
+simpler, but either tells hidden from absent objects, or forbids pointers to other servers. A list of all earlier roots in the lineage would avoid the refusal, but has to survive flattening and restores.
+
+## Status codes
+
+git-lfs treats 422 to an upload as success, and does not repeat a batch after 503 or 504. So a wrong hash gets 400, and each transient failure 429.
