@@ -75,7 +75,7 @@ func (c *Collection) selectLFSEntries(ctx context.Context, plan *Plan, walker *r
 func (c *Collection) addProtectedObjects(plan *Plan, visible *odb.Store) {
 	var protected revwalk.Set
 	for location := range selectVisible(visible, iterateLFSPacks(c.Store, 0)) {
-		if key, until := lfsstore.GetProtection(c.Store, location); until > c.Time {
+		if key, until := lfsstore.GetProtection(c.Store, location); until > max(c.Time, 0) {
 			found := lfsstore.FindByKey(c.Store, key)
 			plan.DefersGarbage = plan.DefersGarbage || len(found.Parts) > 0 && !plan.lfsEntries.Contains(found.Parts[0])
 			found.AddTo(&protected)

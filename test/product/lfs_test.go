@@ -207,7 +207,7 @@ func TestLFS_restrictedForkReadsOnlyTheObjectsOfItsHistory(t *testing.T) {
 	f.requireStatus(400, f.AdminToken, "POST", "/v1/repos/team/task/forks", api.ForkRequest{Name: "team/nested", Commit: guess})
 	node.Call("POST", "/v1/repos/team/task/forks", api.ForkRequest{Name: "team/nested", Commit: start}, nil)
 	for _, name := range []string{"team/task", "team/whole", "team/nested"} {
-		node.Call("POST", "/v1/repos/"+name+"/gc", nil, nil)
+		node.Call("POST", "/v1/repos/"+name+"/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, nil)
 		f.requireLFSObjects(name, old, unusual, current)
 		f.requireNoLFSObjects(name, solution)
 	}
@@ -270,7 +270,7 @@ func TestLFS_collectionKeepsObjectsThatAreReferencedOrProtected(t *testing.T) {
 	}
 	require.Equal(t, []string{"team/app", "team/fork"}, listHolders(dropped))
 	testcluster.WaitUntil(t, func() error {
-		node.Call("POST", "/v1/repos/team/app/gc", nil, nil)
+		node.Call("POST", "/v1/repos/team/app/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, nil)
 		if holders := listHolders(abandoned); len(holders) > 1 {
 			return fmt.Errorf("%v have the object", holders)
 		}
@@ -280,7 +280,7 @@ func TestLFS_collectionKeepsObjectsThatAreReferencedOrProtected(t *testing.T) {
 	f.requireNoLFSObjects("team/app", dropped, abandoned)
 	_, err := author.TryGit("push", node.GetRemote("team/app"), "main")
 	require.ErrorContains(t, err, `missing LFS object: "dropped"`)
-	node.Call("POST", "/v1/repos/team/fork/gc", nil, nil)
+	node.Call("POST", "/v1/repos/team/fork/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, nil)
 	f.requireLFSObjects("team/fork", kept, dropped)
 	f.requireNoLFSObjects("team/fork", abandoned)
 
@@ -295,7 +295,7 @@ func TestLFS_collectionKeepsObjectsThatAreReferencedOrProtected(t *testing.T) {
 	emptied := testcluster.NewWorkTree(t)
 	emptied.CommitFile("README", nil)
 	emptied.RunGit("push", "--force", node.GetRemote("team/app"), "main")
-	node.Call("POST", "/v1/repos/team/app/gc", nil, nil)
+	node.Call("POST", "/v1/repos/team/app/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, nil)
 	node.DeleteRepository("team/app")
 	node.Call("POST", "/v1/repos/team/app/restore", nil, nil)
 	f.requireLFSObjects("team/app", kept, abandoned)
