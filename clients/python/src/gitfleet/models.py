@@ -27,6 +27,10 @@ class Repository(Model):
     """How a push to refs/land/BRANCH is combined with a branch that has moved. By default merge, and in a
     fork the value of its parent.
     """
+    require_lfs_objects: bool = Field(default=False)
+    """Rejects a write that adds a pointer to an LFS object that the repository lacks. Unless it is set,
+    the first LFS upload turns it on, and a fork has the value of its parent.
+    """
     max_bytes: int | None = Field(default=None)
     """The limit on size_bytes plus 64 bytes and the name of each ref that is not inherited. In a request,
     0 selects the cluster's default.

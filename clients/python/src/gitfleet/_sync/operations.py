@@ -22,6 +22,7 @@ class Operations:
         object_format: Literal["sha1", "sha256"] | Omitted = OMITTED,
         deny_force_push: bool | Omitted = OMITTED,
         landing: Literal["merge", "rebase"] | Omitted = OMITTED,
+        require_lfs_objects: bool | Omitted = OMITTED,
         max_bytes: int | Omitted = OMITTED,
         labels: dict[str, str] | Omitted = OMITTED,
         access: Literal["read", "push", "write"] | Omitted = OMITTED,
@@ -42,6 +43,9 @@ class Operations:
 
         landing: How a push to refs/land/BRANCH is combined with a branch that has moved. By default merge,
         and in a fork the value of its parent.
+
+        require_lfs_objects: Rejects a write that adds a pointer to an LFS object that the repository lacks.
+        Unless it is set, the first LFS upload turns it on, and a fork has the value of its parent.
 
         max_bytes: The limit on size_bytes plus 64 bytes and the name of each ref that is not inherited. In
         a request, 0 selects the cluster's default.
@@ -69,6 +73,7 @@ class Operations:
                 "object_format": object_format,
                 "deny_force_push": deny_force_push,
                 "landing": landing,
+                "require_lfs_objects": require_lfs_objects,
                 "max_bytes": max_bytes,
                 "labels": labels,
                 "access": access,
@@ -139,6 +144,7 @@ class Operations:
         read_only: bool | Omitted = OMITTED,
         deny_force_push: bool | Omitted = OMITTED,
         landing: Literal["merge", "rebase"] | Omitted = OMITTED,
+        require_lfs_objects: bool | Omitted = OMITTED,
         max_bytes: int | Omitted = OMITTED,
         labels: dict[str, str] | Omitted = OMITTED,
         idempotency_key: str | Omitted = OMITTED,
@@ -151,6 +157,9 @@ class Operations:
 
         landing: How a push to refs/land/BRANCH is combined with a branch that has moved. By default merge,
         and in a fork the value of its parent.
+
+        require_lfs_objects: Rejects a write that adds a pointer to an LFS object that the repository lacks.
+        Unless it is set, the first LFS upload turns it on, and a fork has the value of its parent.
 
         max_bytes: The limit on size_bytes plus 64 bytes and the name of each ref that is not inherited. In
         a request, 0 selects the cluster's default.
@@ -166,6 +175,7 @@ class Operations:
                 "read_only": read_only,
                 "deny_force_push": deny_force_push,
                 "landing": landing,
+                "require_lfs_objects": require_lfs_objects,
                 "max_bytes": max_bytes,
                 "labels": labels,
             },
@@ -276,6 +286,7 @@ class Operations:
         read_only: bool | Omitted = OMITTED,
         deny_force_push: bool | Omitted = OMITTED,
         landing: Literal["merge", "rebase"] | Omitted = OMITTED,
+        require_lfs_objects: bool | Omitted = OMITTED,
         max_bytes: int | Omitted = OMITTED,
         labels: dict[str, str] | Omitted = OMITTED,
         access: Literal["read", "push", "write"] | Omitted = OMITTED,
@@ -299,6 +310,9 @@ class Operations:
 
         landing: How a push to refs/land/BRANCH is combined with a branch that has moved. By default merge,
         and in a fork the value of its parent.
+
+        require_lfs_objects: Rejects a write that adds a pointer to an LFS object that the repository lacks.
+        Unless it is set, the first LFS upload turns it on, and a fork has the value of its parent.
 
         max_bytes: The limit on size_bytes plus 64 bytes and the name of each ref that is not inherited. In
         a request, 0 selects the cluster's default.
@@ -328,6 +342,7 @@ class Operations:
                 "read_only": read_only,
                 "deny_force_push": deny_force_push,
                 "landing": landing,
+                "require_lfs_objects": require_lfs_objects,
                 "max_bytes": max_bytes,
                 "labels": labels,
                 "access": access,
@@ -602,7 +617,9 @@ class Operations:
         )
         return Listing(self._transport, request, models.Tree, lambda page: page.entries)
 
-    def get_raw_file(self, repo: str, *, ref: str | Omitted = OMITTED, path: str | Omitted = OMITTED) -> bytes:
+    def get_raw_file(
+        self, repo: str, *, ref: str | Omitted = OMITTED, path: str | Omitted = OMITTED, lfs: bool | Omitted = OMITTED
+    ) -> bytes:
         """Download a file.
 
         Result: The content, or the target of a symbolic link.
@@ -610,18 +627,20 @@ class Operations:
         ref: A branch, tag, full ref name or commit id. By default, the default branch.
 
         path: A path from the root of the repository.
+
+        lfs: Returns the content of each Git LFS object instead of its pointer. A missing object gets 404.
         """
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/raw",
             statuses=(200,),
             media_types=("text/plain", "application/octet-stream"),
-            query={"ref": ref, "path": path},
+            query={"ref": ref, "path": path, "lfs": lfs},
         )
         return self._transport.fetch_bytes(request)
 
     def open_raw_file(
-        self, repo: str, *, ref: str | Omitted = OMITTED, path: str | Omitted = OMITTED
+        self, repo: str, *, ref: str | Omitted = OMITTED, path: str | Omitted = OMITTED, lfs: bool | Omitted = OMITTED
     ) -> AbstractContextManager[Iterator[bytes]]:
         """Download a file.
 
@@ -630,13 +649,15 @@ class Operations:
         ref: A branch, tag, full ref name or commit id. By default, the default branch.
 
         path: A path from the root of the repository.
+
+        lfs: Returns the content of each Git LFS object instead of its pointer. A missing object gets 404.
         """
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/raw",
             statuses=(200,),
             media_types=("text/plain", "application/octet-stream"),
-            query={"ref": ref, "path": path},
+            query={"ref": ref, "path": path, "lfs": lfs},
         )
         return self._transport.open_download(request)
 
@@ -752,7 +773,13 @@ class Operations:
         return Listing(self._transport, request, models.SearchResult, lambda page: page.matches)
 
     def get_archive(
-        self, repo: str, *, ref: str | Omitted = OMITTED, path: str | Omitted = OMITTED, prefix: str | Omitted = OMITTED
+        self,
+        repo: str,
+        *,
+        ref: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        prefix: str | Omitted = OMITTED,
+        lfs: bool | Omitted = OMITTED,
     ) -> bytes:
         """Download a directory as tar.gz.
 
@@ -764,18 +791,26 @@ class Operations:
 
         prefix: Precedes each path, as in git archive --prefix. End it with a slash for a top-level
         directory.
+
+        lfs: Returns the content of each Git LFS object instead of its pointer. A missing object gets 404.
         """
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/archive",
             statuses=(200,),
             media_types=("application/gzip",),
-            query={"ref": ref, "path": path, "prefix": prefix},
+            query={"ref": ref, "path": path, "prefix": prefix, "lfs": lfs},
         )
         return self._transport.fetch_bytes(request)
 
     def open_archive(
-        self, repo: str, *, ref: str | Omitted = OMITTED, path: str | Omitted = OMITTED, prefix: str | Omitted = OMITTED
+        self,
+        repo: str,
+        *,
+        ref: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        prefix: str | Omitted = OMITTED,
+        lfs: bool | Omitted = OMITTED,
     ) -> AbstractContextManager[Iterator[bytes]]:
         """Download a directory as tar.gz.
 
@@ -787,13 +822,15 @@ class Operations:
 
         prefix: Precedes each path, as in git archive --prefix. End it with a slash for a top-level
         directory.
+
+        lfs: Returns the content of each Git LFS object instead of its pointer. A missing object gets 404.
         """
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/archive",
             statuses=(200,),
             media_types=("application/gzip",),
-            query={"ref": ref, "path": path, "prefix": prefix},
+            query={"ref": ref, "path": path, "prefix": prefix, "lfs": lfs},
         )
         return self._transport.open_download(request)
 
