@@ -61,10 +61,10 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A zlib decoder of our own](design/inflate.md)
 - [Checking the result of a rewrite](design/integrity-checks.md)
 - [Landing by merge](design/landing-by-merge.md)
-- [A series of landings in one pack](design/landing-series.md)
 - [Landing without retries](design/landing.md)
 - [Large pushes beside small ones](design/large-push-pacing.md)
 - [Distributing the layers of a moving parent](design/layer-distribution.md)
+- [Git LFS objects as pack entries](design/lfs.md)
 - [A fair limiter for busy repositories](design/limiter-fairness.md)
 - [One limiter](design/limiter.md)
 - [Link failures](design/link-failures.md)
