@@ -11,9 +11,19 @@ const (
 	EventReady = "ready"
 	// EventRefUpdate carries a RefEvent.
 	EventRefUpdate = "ref_update"
+	// EventRepoCreated, EventRepoDeleted and EventRepoExpired carry a RefEvent without updates. Only the feed
+	// of a namespace has them, and only if its parameter types names them.
+	EventRepoCreated = "repo_created"
+	EventRepoDeleted = "repo_deleted"
+	EventRepoExpired = "repo_expired"
+	// EventProgress has only a cursor, which follows events that a filter has omitted.
+	EventProgress = "progress"
 	// EventFailure carries an ErrorResponse and ends the stream.
 	EventFailure = "failure"
 )
+
+// MaxPartitionCount bounds N in the parameter partition=I/N of a namespace's feed.
+const MaxPartitionCount = 1024
 
 // FirstEventCursor is the position before the first event of a repository, or before the oldest
 // retained event of a namespace.
@@ -49,8 +59,11 @@ type RefEvent struct {
 	Time    time.Time   `json:"time,omitzero"`
 	Updates []RefUpdate `json:"updates,omitempty"`
 	// The other fields are set only in the feed of a namespace.
+	Type   string `json:"type,omitempty"`
 	Repo   string `json:"repo,omitempty"`
 	RepoID string `json:"repo_id,omitempty"`
+	// Labels has those of the repository at the time of the event.
+	Labels map[string]string `json:"labels,omitzero"`
 	// Truncated is set, and Updates is empty, for a very large push that the repository's own feed no longer has.
 	Truncated bool `json:"truncated,omitempty"`
 }

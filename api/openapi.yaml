@@ -392,13 +392,16 @@ paths:
       - { $ref: "#/components/parameters/Namespace" }
     get:
       operationId: streamNamespaceEvents
-      summary: Follow the ref updates of every repository of a namespace
+      summary: Follow the changes of the repositories of a namespace
       parameters:
         - { name: cursor, in: query, description: "Start after this event. 0 is the oldest retained event. By default, now.", schema: { type: string } }
+        - { name: partition, in: query, description: "I/N selects the I-th of N disjoint sets of repositories, counted from 0. N is at most 1024. A cursor is valid only for its own partition.", schema: { type: string } }
+        - { name: ref_prefix, in: query, description: "Report only the updates of refs that start with this.", schema: { type: string } }
+        - { name: types, in: query, description: "Any of ref_update (the default), repo_created, repo_deleted and repo_expired, separated by commas.", schema: { type: string } }
         - { name: Last-Event-ID, in: header, description: "Overrides cursor.", schema: { type: string } }
       responses:
         "200":
-          description: The events of a repository's feed, with repo and repo_id.
+          description: The events of a repository's feed, with type, repo, repo_id and labels. With a filter, a progress event has a cursor after the omitted events.
           content: { text/event-stream: {} }
         default: { $ref: "#/components/responses/Error" }
   /v1/namespaces/{namespace}/audit:
@@ -1077,7 +1080,9 @@ components:
         cursor: { type: string }
         time: { type: string, format: date-time }
         updates: { type: array, items: { $ref: "#/components/schemas/RefUpdate" } }
+        type: { type: string, description: "The name of the event. Only in the feed of a namespace." }
         repo: { type: string, description: "Only in the feed of a namespace." }
+        labels: { type: object, additionalProperties: { type: string }, description: "Those of the repository at the time of the event." }
         repo_id: { type: string }
         truncated: { type: boolean, description: "The updates of this very large push are no longer available." }
     Cluster:

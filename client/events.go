@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
+	"net/url"
 	"strings"
 	"time"
 
@@ -22,18 +24,37 @@ var errWatchStopped = errors.New("the caller stopped the ref feed")
 // fails. The empty cursor means now, and api.FirstEventCursor the repository's creation.
 // It runs until the caller stops; an error, such as the end of ctx, is the last element.
 func (c *Client) WatchRefs(ctx context.Context, name, cursor string) iter.Seq2[api.RefEvent, error] {
-	return c.watchFeed(ctx, buildRepositoryPath(name)+"/events", cursor)
+	return c.watchFeed(ctx, buildRepositoryPath(name)+"/events", buildQuery("cursor", cursor), false)
 }
 
 // WatchNamespace is WatchRefs for the pushes to every repository of namespace. The events of each
 // repository are in order. api.FirstEventCursor means the oldest retained event.
 func (c *Client) WatchNamespace(ctx context.Context, namespace, cursor string) iter.Seq2[api.RefEvent, error] {
-	return c.watchFeed(ctx, buildNamespacePath(namespace)+"/events", cursor)
+	return c.WatchNamespaceWithOptions(ctx, namespace, cursor, FeedOptions{})
 }
 
-func (c *Client) watchFeed(ctx context.Context, path, cursor string) iter.Seq2[api.RefEvent, error] {
+// FeedOptions selects events of a namespace. The zero value selects every ref update.
+type FeedOptions struct {
+	// Partition is "I/N", which selects the I-th of N disjoint sets of repositories, counted from 0.
+	Partition string
+	// RefPrefix selects the updates of the refs that start with it.
+	RefPrefix string
+	// Types lists any of api.EventRefUpdate, api.EventRepoCreated, api.EventRepoDeleted and api.EventRepoExpired.
+	Types []string
+	// YieldsProgress adds events of type api.EventProgress. A caller that stores its cursor needs them
+	// if a filter can omit every event for as long as the feed retains them.
+	YieldsProgress bool
+}
+
+// WatchNamespaceWithOptions is WatchNamespace for the events that options selects. A cursor is valid only for its own partition.
+func (c *Client) WatchNamespaceWithOptions(ctx context.Context, namespace, cursor string, options FeedOptions) iter.Seq2[api.RefEvent, error] {
+	query := buildQuery("cursor", cursor, "partition", options.Partition, "ref_prefix", options.RefPrefix, "types", strings.Join(options.Types, ","))
+	return c.watchFeed(ctx, buildNamespacePath(namespace)+"/events", query, options.YieldsProgress)
+}
+
+func (c *Client) watchFeed(ctx context.Context, path string, query url.Values, yieldsProgress bool) iter.Seq2[api.RefEvent, error] {
 	return func(yield func(api.RefEvent, error) bool) {
-		feed := refFeed{client: new(*c), path: path, cursor: cursor, yield: yield}
+		feed := refFeed{client: new(*c), path: path, query: maps.Clone(query), yieldsProgress: yieldsProgress, yield: yield}
 		feed.client.idleTimeout = feedIdleTimeout
 		var err error
 		for err == nil {
@@ -49,14 +70,16 @@ func (c *Client) watchFeed(ctx context.Context, path, cursor string) iter.Seq2[a
 }
 
 type refFeed struct {
-	client       *Client
-	path, cursor string
-	yield        func(api.RefEvent, error) bool
+	client         *Client
+	path           string
+	query          url.Values
+	yieldsProgress bool
+	yield          func(api.RefEvent, error) bool
 }
 
 // readConnection returns nil if the feed should continue on a new connection.
 func (f *refFeed) readConnection(ctx context.Context) error {
-	body, err := f.client.openStream(ctx, f.path, buildQuery("cursor", f.cursor), "text/event-stream")
+	body, err := f.client.openStream(ctx, f.path, f.query, "text/event-stream")
 	if err != nil {
 		return err
 	}
@@ -93,10 +116,10 @@ func (f *refFeed) dispatchEvent(eventType string, data []byte) error {
 	switch eventType {
 	case api.EventFailure:
 		return newError(event.Error)
-	case api.EventReady:
-		f.cursor = event.Cursor
-	case api.EventRefUpdate:
-		if f.cursor = event.Cursor; !f.yield(event.RefEvent, nil) {
+	case api.EventReady, api.EventProgress, api.EventRefUpdate, api.EventRepoCreated, api.EventRepoDeleted, api.EventRepoExpired:
+		f.query.Set("cursor", event.Cursor)
+		isYielded := eventType != api.EventReady && (eventType != api.EventProgress || f.yieldsProgress)
+		if isYielded && !f.yield(event.RefEvent, nil) {
 			return errWatchStopped
 		}
 	}

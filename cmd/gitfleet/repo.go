@@ -27,7 +27,7 @@ func newRepoCommand() *cobra.Command {
 	return newGroupCommand("repo", "Manage, import, merge and read repositories",
 		newRepoCreateCommand(), newRepoForkCommand(), newRepoListCommand(), newRepoShowCommand(),
 		newRepoUpdateCommand(), newRepoDeleteCommand(), newRepoRestoreCommand(), newRepoUsageCommand(), newRepoImportCommand(),
-		newRepoGCCommand(), newRepoPrewarmCommand(), newRepoFindObjectsCommand(),
+		newRepoGCCommand(), newRepoEventsCommand(), newRepoPrewarmCommand(), newRepoFindObjectsCommand(),
 		newRepoForksCommand(), newRepoMergeCommand(), newRepoDiffCommand(), newRepoFilesCommand(), newRepoSearchCommand())
 }
 

@@ -40,7 +40,7 @@ func (s *Server) listRoutes() []route {
 		{"POST", prewarmPath, auth.Read, s.prewarmClones, gitservice.ScanWork, ""},
 		{"GET", repositoryPath + "/placement", auth.Read, s.getPlacement, gitservice.CatalogWork, ""},
 		{"GET", "/v1/namespaces/{namespace}", auth.List, s.getNamespaceUsage, gitservice.ListingWork, ""},
-		{"GET", "/v1/namespaces/{namespace}/events", auth.List, s.streamNamespaceEvents, gitservice.FeedWork, "cursor"},
+		{"GET", "/v1/namespaces/{namespace}/events", auth.List, s.streamNamespaceEvents, gitservice.FeedWork, "cursor partition ref_prefix types"},
 		{"GET", "/v1/namespaces/{namespace}/audit", auth.Manage, s.listAuditRecords, gitservice.ListingWork, "cursor limit"},
 		{"POST", objectSearchPath, auth.List, s.searchObjects, gitservice.ScanWork, "cursor limit"},
 		{"DELETE", "/v1/namespaces/{namespace}", auth.ManageAllRefs, s.deleteNamespace, gitservice.ScanWork, "force purge"},

@@ -1,5 +1,7 @@
 package model
 
+import "github.com/cespare/xxhash/v2"
+
 // RefEvent lists the ref updates that one effect committed.
 type RefEvent struct {
 	Seq uint64
@@ -44,7 +46,49 @@ type FeedEvent struct {
 	// Both are set from cluster version 4.
 	Epoch          RecoveryEpoch `msg:"e,omitempty"`
 	EventlessCount uint64        `msg:"c,omitempty"`
+	// Type and Labels are set from cluster version 5. Only a RefUpdateEvent has Data.
+	Type   FeedEventType `msg:"y,omitempty"`
+	Labels Labels        `msg:"l,omitempty"`
 }
+
+// FeedEventType is the kind of change that a FeedEvent reports.
+type FeedEventType uint8
+
+// The types. RepoCreatedEvent also reports a fork and a restore.
+const (
+	RefUpdateEvent FeedEventType = iota
+	RepoCreatedEvent
+	RepoDeletedEvent
+	RepoExpiredEvent
+)
+
+// FeedFilter selects events of a namespace's feed. The zero value selects every RefUpdateEvent.
+type FeedFilter struct {
+	// ToggledTypes has the bit of each type that is selected, except that the bit of RefUpdateEvent excludes it.
+	ToggledTypes uint8 `msg:"t,omitempty"`
+	// PartitionCount is 0 without a partition.
+	PartitionIndex uint32 `msg:"i,omitempty"`
+	PartitionCount uint32 `msg:"n,omitempty"`
+}
+
+// SelectTypes replaces the selected types.
+func (f *FeedFilter) SelectTypes(types ...FeedEventType) {
+	f.ToggledTypes = 0
+	for _, selected := range types {
+		f.ToggledTypes |= 1 << selected
+	}
+	f.ToggledTypes ^= 1 << RefUpdateEvent
+}
+
+// MatchesEvent reports whether f selects an event of eventType whose repository has partitionKey.
+func (f FeedFilter) MatchesEvent(eventType FeedEventType, partitionKey uint32) bool {
+	isTypeSelected := (f.ToggledTypes^1<<RefUpdateEvent)&(1<<eventType) != 0
+	return isTypeSelected && (f.PartitionCount == 0 || partitionKey%f.PartitionCount == f.PartitionIndex)
+}
+
+// ComputePartitionKey depends only on name, so that the successive repositories of a name share a partition.
+// Stored feeds contain its results.
+func ComputePartitionKey(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
 
 // FeedCursor is the point after the event at Position in a namespace's feed. Positions increase, with gaps.
 type FeedCursor struct {

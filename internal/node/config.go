@@ -47,6 +47,8 @@ type Config struct {
 	MaxMoves                               int
 	SlowRequestThreshold, IdleTimeout      time.Duration
 	UnreachableRetention, LFSProtection    time.Duration
+	FeedRetention                          time.Duration
+	FeedMaxBytes                           int64
 	GracePeriod, ZoneGracePeriod           time.Duration
 	RestoreWindow                          time.Duration
 	ShutdownDelay, ShutdownTimeout         time.Duration
@@ -72,6 +74,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--lfs-protection (%s) must be between 0 and a year", c.LFSProtection)
 	case c.UnreachableRetention < 0:
 		return fmt.Errorf("--unreachable-retention (%s) must not be negative", c.UnreachableRetention)
+	case c.FeedRetention <= 0 || c.FeedMaxBytes < 1<<20:
+		return fmt.Errorf("--feed-retention (%s) must be positive, and --feed-max-bytes (%d) at least 1 MiB", c.FeedRetention, c.FeedMaxBytes)
 	case c.RestoreWindow < 0:
 		return fmt.Errorf("--restore-window (%s) must not be negative", c.RestoreWindow)
 	case c.IdleTimeout < gateway.MinIdleTimeout:

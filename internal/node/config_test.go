@@ -28,7 +28,7 @@ func TestConfig_validate_refusesSettingsThatWouldBeMisread(t *testing.T) {
 		"--advertise": {func(c *Config, value string) { c.AdvertiseAddress = value }, []string{"", "10.0.0.1:8401"}, []string{"https://git-1", "$(POD_NAME):8401"}},
 	} {
 		validate := func(value string) error {
-			config := Config{Name: "n0", MaxMoves: 1, GracePeriod: time.Second, ShutdownTimeout: time.Second, IdleTimeout: time.Hour}
+			config := Config{Name: "n0", MaxMoves: 1, GracePeriod: time.Second, ShutdownTimeout: time.Second, IdleTimeout: time.Hour, FeedRetention: time.Hour, FeedMaxBytes: 1 << 20}
 			testCase.set(&config, value)
 			return config.validate()
 		}

@@ -117,7 +117,7 @@ func TestFeedsNamePusherAndForcedUpdates(t *testing.T) {
 	readShared := pullEvents(t, f.admin.WatchNamespace(t.Context(), "team", cursor))
 	for _, expectedForced := range [][]string{nil, {"refs/heads/main", "refs/tags/v1"}, nil} {
 		own, shared := readOwn(), readShared()
-		require.Equal(t, api.RefEvent{Cursor: shared.Cursor, Time: own.Time, Updates: own.Updates, Repo: fork.Name, RepoID: fork.ID}, shared)
+		require.Equal(t, api.RefEvent{Cursor: shared.Cursor, Time: own.Time, Updates: own.Updates, Type: api.EventRefUpdate, Repo: fork.Name, RepoID: fork.ID, Labels: map[string]string{}}, shared)
 		var forced []string
 		for _, update := range own.Updates {
 			require.Equal(t, []string{fork.ID, `agent "é"`}, []string{update.TokenID, update.TokenLabel})

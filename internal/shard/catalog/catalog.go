@@ -24,8 +24,10 @@ type Catalog struct {
 	outbox   outboxTail
 	// effects locates, per repository, the committed effects after the last checkpoint.
 	effects map[model.RepoID]LoggedEffects
-	// needsCheckpoint is set while the uncapturedCost of a repository is at least maxReplayCost.
-	needsCheckpoint bool
+	// needsCheckpoint is set while the uncapturedCost of a repository is at least maxReplayCost, or
+	// unsavedFeedBytes, which counts the feed rows after the last checkpoint that began, at least maxUnsavedFeedBytes.
+	needsCheckpoint  bool
+	unsavedFeedBytes int64
 	// released lists the repositories whose database became garbage after the last checkpoint.
 	released []model.RepoID
 	// unpinned has the log index at which each repository last lost a pinned version, until a checkpoint.
@@ -83,12 +85,12 @@ func New(store Store, applied uint64, observer Observer) *Catalog {
 		overlay:  newOverlay(store, applied),
 		effects:  map[model.RepoID]LoggedEffects{},
 		unpinned: map[model.RepoID]uint64{},
-		outbox:   outboxTail{startIndex: applied},
 		observer: observer,
 	}
 	if c.attempts = getRow[attemptLog](&c.overlay, attemptLogKey); c.attempts == nil {
 		c.attempts = new(attemptLog)
 	}
+	c.loadOutbox()
 	c.recovery, c.restoredForkIndex, c.claims.loadedAt = c.loadRecovery(), applied, applied
 	_, revocation := findFirstRow[numberRow](&c.overlay, revocationTable, "")
 	c.hasRevocations, c.hasRetiredIndex = revocation != nil, getRow[numberRow](&c.overlay, retiredIndexKey) != nil
@@ -106,6 +108,8 @@ func (c *Catalog) Apply(index uint64, command *Command) Outcome {
 		outcome = c.applyWithAudit(command)
 		if outcome.Err == nil {
 			c.recordPushSteps(command)
+			c.recordFeedDeliveries(command.FeedDeliveries)
+			c.trimOutbox(command.TrimOutbox)
 		}
 	}
 	outcome.Index = index
@@ -168,9 +172,6 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		return Outcome{Err: c.revokeToken(command.Revoke)}
 	case command.AppendEvents != nil:
 		c.appendToFeeds(command)
-	case command.TrimOutbox != nil || command.FeedDeliveries != nil:
-		c.recordFeedDeliveries(command.FeedDeliveries)
-		c.trimOutbox(command.TrimOutbox)
 	case command.CreditCopies != nil:
 		c.creditCopies(command.CreditCopies)
 	case command.PinRebuild != nil:

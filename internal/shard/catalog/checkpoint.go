@@ -39,14 +39,14 @@ func (c *Catalog) GetDatabaseUpdate(repository *model.Repository) DatabaseUpdate
 	return DatabaseUpdate{Repo: repository.State.ID, Effects: c.GetLoggedEffects(repository)}
 }
 
-// NeedsCheckpoint reports whether activating some repository would replay too much of the log.
+// NeedsCheckpoint reports whether activating some repository would replay too much of the log, or the feeds hold too much memory.
 func (c *Catalog) NeedsCheckpoint() bool { return c.needsCheckpoint }
 
 // BeginCheckpoint captures the state at the applied index. It supersedes an unfinished checkpoint.
 func (c *Catalog) BeginCheckpoint() *Checkpoint {
 	c.moveOutboxToRows()
 	checkpoint := &Checkpoint{Released: c.released, rows: c.captureRows(), attempts: *c.attempts}
-	c.needsCheckpoint = false
+	c.needsCheckpoint, c.unsavedFeedBytes = false, 0
 	for id, logged := range c.effects {
 		logged.uncapturedCost = 0
 		c.effects[id] = logged

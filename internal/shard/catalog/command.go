@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"time"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
@@ -73,7 +74,9 @@ type Command struct {
 	CancelFork *model.RepoID `msg:"cf,omitempty"`
 	// AppendEvents adds events to the feeds of their namespaces.
 	AppendEvents []*OutboxEvent `msg:"fa,omitempty"`
-	// TrimOutbox lists the log indexes of events that their feeds have stored.
+	// FeedLimits, from cluster version 5, can accompany AppendEvents.
+	FeedLimits *FeedLimits `msg:"fr,omitempty"`
+	// TrimOutbox lists the Origin.Index of events that their feeds have stored. From cluster version 5 it can accompany an operation.
 	TrimOutbox []uint64 `msg:"fk,omitempty"`
 	// FeedDeliveries, from cluster version 4, can accompany TrimOutbox.
 	FeedDeliveries []FeedDelivery `msg:"fd,omitempty"`
@@ -330,6 +333,12 @@ func (c *Command) GetEffect() *Effect {
 		return c.Import.Effect
 	}
 	return nil
+}
+
+// FeedLimits is how long a feed keeps new events, and how many bytes of the newest it keeps.
+type FeedLimits struct {
+	Retention time.Duration `msg:"r"`
+	MaxBytes  int64         `msg:"b"`
 }
 
 // FeedDelivery is the newest cursor of the feeds of Shard when they acknowledged events.

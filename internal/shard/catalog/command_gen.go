@@ -353,8 +353,8 @@ func (z CollectionResult) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(52)
-	var zb0001Mask uint64 /* 52 bits */
+	zb0001Len := uint32(53)
+	var zb0001Mask uint64 /* 53 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -492,77 +492,81 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.TrimOutbox == nil {
+	if z.FeedLimits == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.FeedDeliveries == nil {
+	if z.TrimOutbox == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.CreditCopies == nil {
+	if z.FeedDeliveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.PinRebuild == nil {
+	if z.CreditCopies == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.RebuildPins == nil {
+	if z.PinRebuild == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.RecordPins == nil {
+	if z.RebuildPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.MarkLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.ClearLost == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.ReviewLineage == nil {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.FreezeLineage == nil {
+	if z.ReviewLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.FinishReview == nil {
+	if z.FreezeLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.FinishCollection == nil {
+	if z.FinishReview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.MarkGarbage == nil {
+	if z.FinishCollection == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.MarkLostLayers == nil {
+	if z.MarkGarbage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.AddClonedTips == nil {
+	if z.MarkLostLayers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
 	}
-	if z.Collect == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000000
 	}
-	if z.Expire == false {
+	if z.Collect == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -987,6 +991,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+			// string "fr"
+			o = append(o, 0xa2, 0x66, 0x72)
+			if z.FeedLimits == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o = msgp.AppendDuration(o, z.FeedLimits.Retention)
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o = msgp.AppendInt64(o, z.FeedLimits.MaxBytes)
+			}
+		}
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "fk"
 			o = append(o, 0xa2, 0x66, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.TrimOutbox)))
@@ -994,7 +1013,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.TrimOutbox[za0006])
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "fd"
 			o = append(o, 0xa2, 0x66, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FeedDeliveries)))
@@ -1016,7 +1035,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "qc"
 			o = append(o, 0xa2, 0x71, 0x63)
 			if z.CreditCopies == nil {
@@ -1035,7 +1054,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.CreditCopies.CopiedBytes)
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.PinRebuild == nil {
@@ -1054,7 +1073,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.PinRebuild.Phase))
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RebuildPins)))
@@ -1066,7 +1085,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "ra"
 			o = append(o, 0xa2, 0x72, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
@@ -1078,7 +1097,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "ml"
 			o = append(o, 0xa2, 0x6d, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
@@ -1100,7 +1119,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "ul"
 			o = append(o, 0xa2, 0x75, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
@@ -1122,7 +1141,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "hr"
 			o = append(o, 0xa2, 0x68, 0x72)
 			if z.ReviewLineage == nil {
@@ -1135,7 +1154,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "hz"
 			o = append(o, 0xa2, 0x68, 0x7a)
 			if z.FreezeLineage == nil {
@@ -1148,25 +1167,25 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "hf"
 			o = append(o, 0xa2, 0x68, 0x66)
 			if z.FinishReview == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0012Len := uint32(3)
-				var zb0012Mask uint8 /* 3 bits */
-				_ = zb0012Mask
+				zb0013Len := uint32(3)
+				var zb0013Mask uint8 /* 3 bits */
+				_ = zb0013Mask
 				if z.FinishReview.MarkTime == 0 {
-					zb0012Len--
-					zb0012Mask |= 0x2
+					zb0013Len--
+					zb0013Mask |= 0x2
 				}
-				// variable map header, size zb0012Len
-				o = append(o, 0x80|uint8(zb0012Len))
+				// variable map header, size zb0013Len
+				o = append(o, 0x80|uint8(zb0013Len))
 
 				// skip if no fields are to be emitted
-				if zb0012Len != 0 {
+				if zb0013Len != 0 {
 					// string "r"
 					o = append(o, 0xa1, 0x72)
 					o, err = z.FinishReview.Repo.MarshalMsg(o)
@@ -1174,7 +1193,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "FinishReview", "Repo")
 						return
 					}
-					if (zb0012Mask & 0x2) == 0 { // if not omitted
+					if (zb0013Mask & 0x2) == 0 { // if not omitted
 						// string "t"
 						o = append(o, 0xa1, 0x74)
 						o = msgp.AppendInt64(o, z.FinishReview.MarkTime)
@@ -1185,7 +1204,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "hc"
 			o = append(o, 0xa2, 0x68, 0x63)
 			if z.FinishCollection == nil {
@@ -1198,7 +1217,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "hm"
 			o = append(o, 0xa2, 0x68, 0x6d)
 			if z.MarkGarbage == nil {
@@ -1211,7 +1230,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "hl"
 			o = append(o, 0xa2, 0x68, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLostLayers)))
@@ -1233,25 +1252,25 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "ct"
 			o = append(o, 0xa2, 0x63, 0x74)
 			if z.AddClonedTips == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0014Len := uint32(3)
-				var zb0014Mask uint8 /* 3 bits */
-				_ = zb0014Mask
+				zb0015Len := uint32(3)
+				var zb0015Mask uint8 /* 3 bits */
+				_ = zb0015Mask
 				if z.AddClonedTips.CollectedSeq == 0 {
-					zb0014Len--
-					zb0014Mask |= 0x2
+					zb0015Len--
+					zb0015Mask |= 0x2
 				}
-				// variable map header, size zb0014Len
-				o = append(o, 0x80|uint8(zb0014Len))
+				// variable map header, size zb0015Len
+				o = append(o, 0x80|uint8(zb0015Len))
 
 				// skip if no fields are to be emitted
-				if zb0014Len != 0 {
+				if zb0015Len != 0 {
 					// string "r"
 					o = append(o, 0xa1, 0x72)
 					o, err = z.AddClonedTips.Repo.MarshalMsg(o)
@@ -1259,7 +1278,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "AddClonedTips", "Repo")
 						return
 					}
-					if (zb0014Mask & 0x2) == 0 { // if not omitted
+					if (zb0015Mask & 0x2) == 0 { // if not omitted
 						// string "c"
 						o = append(o, 0xa1, 0x63)
 						o = msgp.AppendUint64(o, z.AddClonedTips.CollectedSeq)
@@ -1270,17 +1289,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1947,17 +1966,63 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "fr":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.FeedLimits = nil
+			} else {
+				if z.FeedLimits == nil {
+					z.FeedLimits = new(FeedLimits)
+				}
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FeedLimits")
+					return
+				}
+				for zb0012 > 0 {
+					zb0012--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FeedLimits")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "r":
+						z.FeedLimits.Retention, bts, err = msgp.ReadDurationBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FeedLimits", "Retention")
+							return
+						}
+					case "b":
+						z.FeedLimits.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FeedLimits", "MaxBytes")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FeedLimits")
+							return
+						}
+					}
+				}
+			}
 		case "fk":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrimOutbox")
 				return
 			}
-			if cap(z.TrimOutbox) >= int(zb0012) {
-				z.TrimOutbox = (z.TrimOutbox)[:zb0012]
+			if cap(z.TrimOutbox) >= int(zb0013) {
+				z.TrimOutbox = (z.TrimOutbox)[:zb0013]
 			} else {
-				z.TrimOutbox = make([]uint64, zb0012)
+				z.TrimOutbox = make([]uint64, zb0013)
 			}
 			for za0006 := range z.TrimOutbox {
 				z.TrimOutbox[za0006], bts, err = msgp.ReadUint64Bytes(bts)
@@ -1967,26 +2032,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "fd":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FeedDeliveries")
 				return
 			}
-			if cap(z.FeedDeliveries) >= int(zb0013) {
-				z.FeedDeliveries = (z.FeedDeliveries)[:zb0013]
+			if cap(z.FeedDeliveries) >= int(zb0014) {
+				z.FeedDeliveries = (z.FeedDeliveries)[:zb0014]
 			} else {
-				z.FeedDeliveries = make([]FeedDelivery, zb0013)
+				z.FeedDeliveries = make([]FeedDelivery, zb0014)
 			}
 			for za0007 := range z.FeedDeliveries {
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FeedDeliveries", za0007)
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FeedDeliveries", za0007)
@@ -2025,14 +2090,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CreditCopies == nil {
 					z.CreditCopies = new(CopyCredit)
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CreditCopies")
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0016 > 0 {
+					zb0016--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CreditCopies")
@@ -2071,14 +2136,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.PinRebuild == nil {
 					z.PinRebuild = new(PinRebuild)
 				}
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "PinRebuild")
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "PinRebuild")
@@ -2093,13 +2158,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "p":
 						{
-							var zb0017 uint8
-							zb0017, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0018 uint8
+							zb0018, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "PinRebuild", "Phase")
 								return
 							}
-							z.PinRebuild.Phase = PinRebuildPhase(zb0017)
+							z.PinRebuild.Phase = PinRebuildPhase(zb0018)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -2111,16 +2176,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "rp":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RebuildPins")
 				return
 			}
-			if cap(z.RebuildPins) >= int(zb0018) {
-				z.RebuildPins = (z.RebuildPins)[:zb0018]
+			if cap(z.RebuildPins) >= int(zb0019) {
+				z.RebuildPins = (z.RebuildPins)[:zb0019]
 			} else {
-				z.RebuildPins = make([]PinClaim, zb0018)
+				z.RebuildPins = make([]PinClaim, zb0019)
 			}
 			for za0008 := range z.RebuildPins {
 				bts, err = z.RebuildPins[za0008].UnmarshalMsg(bts)
@@ -2130,16 +2195,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ra":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecordPins")
 				return
 			}
-			if cap(z.RecordPins) >= int(zb0019) {
-				z.RecordPins = (z.RecordPins)[:zb0019]
+			if cap(z.RecordPins) >= int(zb0020) {
+				z.RecordPins = (z.RecordPins)[:zb0020]
 			} else {
-				z.RecordPins = make([]PinClaim, zb0019)
+				z.RecordPins = make([]PinClaim, zb0020)
 			}
 			for za0009 := range z.RecordPins {
 				bts, err = z.RecordPins[za0009].UnmarshalMsg(bts)
@@ -2149,26 +2214,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ml":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLost")
 				return
 			}
-			if cap(z.MarkLost) >= int(zb0020) {
-				z.MarkLost = (z.MarkLost)[:zb0020]
+			if cap(z.MarkLost) >= int(zb0021) {
+				z.MarkLost = (z.MarkLost)[:zb0021]
 			} else {
-				z.MarkLost = make([]ExtentKey, zb0020)
+				z.MarkLost = make([]ExtentKey, zb0021)
 			}
 			for za0010 := range z.MarkLost {
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MarkLost", za0010)
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "MarkLost", za0010)
@@ -2197,26 +2262,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ul":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClearLost")
 				return
 			}
-			if cap(z.ClearLost) >= int(zb0022) {
-				z.ClearLost = (z.ClearLost)[:zb0022]
+			if cap(z.ClearLost) >= int(zb0023) {
+				z.ClearLost = (z.ClearLost)[:zb0023]
 			} else {
-				z.ClearLost = make([]ExtentKey, zb0022)
+				z.ClearLost = make([]ExtentKey, zb0023)
 			}
 			for za0011 := range z.ClearLost {
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ClearLost", za0011)
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ClearLost", za0011)
@@ -2289,14 +2354,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishReview == nil {
 					z.FinishReview = new(HousekeepingTask)
 				}
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishReview")
 					return
 				}
-				for zb0024 > 0 {
-					zb0024--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishReview")
@@ -2365,26 +2430,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "hl":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLostLayers")
 				return
 			}
-			if cap(z.MarkLostLayers) >= int(zb0025) {
-				z.MarkLostLayers = (z.MarkLostLayers)[:zb0025]
+			if cap(z.MarkLostLayers) >= int(zb0026) {
+				z.MarkLostLayers = (z.MarkLostLayers)[:zb0026]
 			} else {
-				z.MarkLostLayers = make([]LostLayer, zb0025)
+				z.MarkLostLayers = make([]LostLayer, zb0026)
 			}
 			for za0012 := range z.MarkLostLayers {
-				var zb0026 uint32
-				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MarkLostLayers", za0012)
 					return
 				}
-				for zb0026 > 0 {
-					zb0026--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "MarkLostLayers", za0012)
@@ -2423,14 +2488,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AddClonedTips == nil {
 					z.AddClonedTips = new(ClonedTips)
 				}
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AddClonedTips")
 					return
 				}
-				for zb0027 > 0 {
-					zb0027--
+				for zb0028 > 0 {
+					zb0028--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AddClonedTips")
@@ -2629,6 +2694,12 @@ func (z *Command) Msgsize() (s int) {
 		} else {
 			s += z.AppendEvents[za0005].Msgsize()
 		}
+	}
+	s += 3
+	if z.FeedLimits == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + msgp.DurationSize + 2 + msgp.Int64Size
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.TrimOutbox) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
 	for za0007 := range z.FeedDeliveries {
@@ -3389,6 +3460,67 @@ func (z *FeedDelivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FeedDelivery) Msgsize() (s int) {
 	s = 1 + 2 + z.Shard.Msgsize() + 2 + z.Cursor.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z FeedLimits) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "r"
+	o = append(o, 0x82, 0xa1, 0x72)
+	o = msgp.AppendDuration(o, z.Retention)
+	// string "b"
+	o = append(o, 0xa1, 0x62)
+	o = msgp.AppendInt64(o, z.MaxBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FeedLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "r":
+			z.Retention, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retention")
+				return
+			}
+		case "b":
+			z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxBytes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FeedLimits) Msgsize() (s int) {
+	s = 1 + 2 + msgp.DurationSize + 2 + msgp.Int64Size
 	return
 }
 

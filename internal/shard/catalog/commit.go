@@ -66,7 +66,7 @@ func (c *Catalog) applyCommit(command *Command) error {
 	if commit.CollectionResult != nil {
 		c.addCollectionResult(*commit.CollectionResult, command.Time)
 	}
-	c.addToOutbox(&repository, command)
+	c.addRefEvent(&repository, command)
 	c.putRepository(&repository)
 	c.observer.OnRepositoryChange(&repository)
 	return nil

@@ -80,7 +80,7 @@ func (c *Catalog) expireRows(command *Command) (expired []*model.Repository) {
 			c.removeRow(expiryTable + suffix)
 			c.removeAuditRecord(key)
 		case feedTable:
-			c.removeFeedRow(key)
+			c.removeFeedRow(key, getRow[feedRow](&c.overlay, key))
 		case idempotencyRecordTable:
 			c.removeRow(expiryTable + suffix)
 			c.removeIdempotencyRecord(key)

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -14,15 +13,19 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-// A feed keeps its events for feedRetention, and only the newest maxFeedBytes of them.
+// Without Command.FeedLimits, a feed keeps its events for feedRetention, and only the newest maxFeedBytes of them.
 const (
 	feedRetention = 24 * time.Hour
 	maxFeedBytes  = 256 << 20
 	// Expiry times are multiples of feedExpiryStep, so that few Expire commands remove many rows.
 	feedExpiryStep = time.Minute
+	// feedShrinkBytes is how much more a command removes from a feed than it adds, after the limit was lowered.
+	feedShrinkBytes = 4 << 20
+	// maxUnsavedFeedBytes of new rows request a checkpoint, which frees their memory.
+	maxUnsavedFeedBytes = 32 << 20
 )
 
-// Origin is the log entry that committed an event, in the shard of its repository.
+// Origin orders the events of the shard of their repositories. Index is that of addToOutbox.
 type Origin struct {
 	Epoch model.RecoveryEpoch `msg:"e,omitempty"`
 	Index uint64              `msg:"i"`
@@ -40,13 +43,18 @@ type feedRow struct {
 	Events    []model.FeedEvent `msg:"e"`
 	SizeBytes int64             `msg:"z"`
 	ExpiresAt int64             `msg:"x"`
+	// Encoded replaces Events from cluster version 5. No ref update is among its last TrailingLifecycleCount events.
+	Encoded                []byte `msg:"d,omitempty"`
+	EncodedCount           uint64 `msg:"n,omitempty"`
+	TrailingLifecycleCount uint64 `msg:"l,omitempty"`
 }
 
 // feedSummary describes a feed that has rows or, from cluster version 4, has had some.
 type feedSummary struct {
-	// Floor is at least the position of each event that was removed from the feed.
-	Floor     uint64 `msg:"f"`
-	SizeBytes int64  `msg:"z"`
+	// Floor is at least the position of each ref update that was removed from the feed, and LifecycleFloor that of each other event.
+	Floor          uint64 `msg:"f"`
+	LifecycleFloor uint64 `msg:"l,omitempty"`
+	SizeBytes      int64  `msg:"z"`
 }
 
 // feedPositions is common to the feeds of a shard.
@@ -70,7 +78,8 @@ func (c *Catalog) getFeedSummary(namespace string) feedSummary {
 }
 
 func (c *Catalog) appendToFeeds(command *Command) {
-	expiresAt := time.UnixMilli(command.Time).Add(feedRetention + feedExpiryStep).Truncate(feedExpiryStep).UnixMilli()
+	limits := cmp.Or(command.FeedLimits, &FeedLimits{Retention: feedRetention, MaxBytes: maxFeedBytes})
+	expiresAt := time.UnixMilli(command.Time).Add(limits.Retention).Add(feedExpiryStep).Truncate(feedExpiryStep).UnixMilli()
 	rows := map[string]*feedRow{}
 	for _, sent := range command.AppendEvents {
 		if !c.advanceOrigin(sent) {
@@ -80,12 +89,10 @@ func (c *Catalog) appendToFeeds(command *Command) {
 		if rows[namespace] == nil {
 			rows[namespace] = &feedRow{ExpiresAt: expiresAt}
 		}
-		const eventOverheadBytes = 40
-		rows[namespace].Events = append(rows[namespace].Events, sent.Event)
-		rows[namespace].SizeBytes += int64(eventOverheadBytes + len(sent.Event.Name) + len(sent.Event.Data))
+		rows[namespace].addEvent(&sent.Event, c.version)
 	}
 	for _, namespace := range slices.Sorted(maps.Keys(rows)) {
-		c.addFeedRow(namespace, rows[namespace])
+		c.addFeedRow(namespace, rows[namespace], limits.MaxBytes)
 	}
 }
 
@@ -116,27 +123,36 @@ func (c *Catalog) GetHighestOriginEpoch(source model.ShardID) model.RecoveryEpoc
 	return cmp.Or(getRow[Origin](&c.overlay, appendNumber(feedOriginTable, uint64(source))), new(Origin)).Epoch
 }
 
-func (c *Catalog) addFeedRow(namespace string, row *feedRow) {
+func (c *Catalog) addFeedRow(namespace string, row *feedRow, maxBytes int64) {
 	positions, summary, prefix := c.getFeedPositions(), c.getFeedSummary(namespace), makeFeedPrefix(namespace)
-	positions.Last += uint64(len(row.Events))
+	positions.Last += row.countEvents()
 	summary.SizeBytes += row.SizeBytes
 	key := appendNumber(prefix, positions.Last)
 	c.putRow(feedPositionsKey, &positions)
 	c.putRow(feedSummaryTable+namespace, &summary)
 	c.insertRow(key, row)
 	c.scheduleExpiry(row.ExpiresAt, key)
-	for c.getFeedSummary(namespace).SizeBytes > maxFeedBytes {
-		oldest, _ := findFirstRow[feedRow](&c.overlay, prefix, "")
-		c.removeFeedRow(prefix + oldest)
+	c.unsavedFeedBytes += row.SizeBytes
+	c.needsCheckpoint = c.needsCheckpoint || c.unsavedFeedBytes >= maxUnsavedFeedBytes
+	// The new row stays, so that a reader at the end of the feed never misses it.
+	maxBytes = max(maxBytes, row.SizeBytes, summary.SizeBytes-row.SizeBytes-feedShrinkBytes)
+	for c.getFeedSummary(namespace).SizeBytes > maxBytes {
+		suffix, oldest := findFirstRow[feedRow](&c.overlay, prefix, "")
+		c.removeFeedRow(prefix+suffix, oldest)
 	}
 }
 
-func (c *Catalog) removeFeedRow(key string) {
-	namespace, lastPosition, _ := strings.Cut(key[len(feedTable):], "/")
-	row, summary := getRow[feedRow](&c.overlay, key), c.getFeedSummary(namespace)
+func (c *Catalog) removeFeedRow(key string, row *feedRow) {
+	namespace, suffix, _ := strings.Cut(key[len(feedTable):], "/")
+	lastPosition, summary := parseNumber(suffix), c.getFeedSummary(namespace)
 	c.removeRow(key)
 	c.cancelExpiry(row.ExpiresAt, key)
-	summary.Floor = max(summary.Floor, parseNumber(lastPosition))
+	if row.TrailingLifecycleCount < row.countEvents() {
+		summary.Floor = max(summary.Floor, lastPosition-row.TrailingLifecycleCount)
+	}
+	if row.TrailingLifecycleCount > 0 {
+		summary.LifecycleFloor = max(summary.LifecycleFloor, lastPosition)
+	}
 	summary.SizeBytes -= row.SizeBytes
 	// The common Floor also rises with other feeds, which would invalidate the last cursor of this one.
 	if summary.SizeBytes > 0 || c.version >= model.ClusterVersion4 {
@@ -151,35 +167,20 @@ func (c *Catalog) removeFeedRow(key string) {
 
 // GetFeedBounds returns the oldest and the newest valid cursor of a namespace's feed.
 func (c *Catalog) GetFeedBounds(namespace string) (oldest, newest model.FeedCursor) {
-	epoch := c.recovery.Epoch
-	return model.FeedCursor{Epoch: epoch, Position: c.getFeedSummary(namespace).Floor}, model.FeedCursor{Epoch: epoch, Position: c.getFeedPositions().Last}
+	epoch, summary := c.recovery.Epoch, c.getFeedSummary(namespace)
+	return model.FeedCursor{Epoch: epoch, Position: max(summary.Floor, summary.LifecycleFloor)}, model.FeedCursor{Epoch: epoch, Position: c.getFeedPositions().Last}
 }
 
-// CheckFeedCursor fails unless the feed has every event after cursor.
-func (c *Catalog) CheckFeedCursor(namespace string, cursor model.FeedCursor) error {
+// CheckFeedCursor fails unless the feed has every event after cursor that has a type of filter.
+func (c *Catalog) CheckFeedCursor(namespace string, cursor model.FeedCursor, filter model.FeedFilter) error {
 	const remedy = "follow the feed without a cursor, and list the repositories to find earlier pushes"
 	switch oldest, newest := c.GetFeedBounds(namespace); {
 	case cursor.Epoch != newest.Epoch:
 		return status.Errorf(status.Conflict, "a recovery of the feed's shard may have dropped events after the cursor; %s", remedy)
 	case cursor.Position > newest.Position:
 		return status.Errorf(status.Invalid, "the cursor is not one of the feed of namespace %s", namespace)
-	case cursor.Position < oldest.Position:
+	case cursor.Position < oldest.Position && (filter.ToggledTypes != 0 || cursor.Position < c.getFeedSummary(namespace).Floor):
 		return status.Errorf(status.Invalid, "the cursor has expired; %s", remedy)
 	}
 	return nil
-}
-
-// ListFeed yields the positions and events of a namespace after afterPosition.
-func (c *Catalog) ListFeed(namespace string, afterPosition uint64) iter.Seq2[uint64, *model.FeedEvent] {
-	return func(yield func(uint64, *model.FeedEvent) bool) {
-		for lastPosition, row := range scanRows[feedRow](&c.overlay, makeFeedPrefix(namespace), appendNumber("", afterPosition+1)) {
-			position := parseNumber(lastPosition) - uint64(len(row.Events))
-			for index := range row.Events {
-				position++
-				if position > afterPosition && !yield(position, &row.Events[index]) {
-					return
-				}
-			}
-		}
-	}
 }

@@ -116,6 +116,7 @@ func (c *Catalog) finishFork(command *Command) Outcome {
 		c.appendEffect(&fork, finish.Effect)
 	}
 	c.putRepository(&fork)
+	c.addLifecycleEvent(model.RepoCreatedEvent, &fork, command.Time)
 	c.removeRow(makeRepoKey(unfinalizedTable, finish.Repo))
 	return c.recordResult(command, appendValue(nil, &fork))
 }

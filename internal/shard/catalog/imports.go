@@ -159,6 +159,7 @@ func (c *Catalog) publishImport(imported, source *model.Repository, now int64) {
 	published.Phase, published.GarbageMark, published.Origin = model.Live, nil, source.Origin
 	c.putRepository(&published)
 	c.indexRepository(&published)
+	c.addLifecycleEvent(model.RepoCreatedEvent, &published, now)
 	if hasGarbage {
 		c.addGarbageMark(&published, state.Seq, now)
 	}

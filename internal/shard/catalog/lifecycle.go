@@ -63,6 +63,7 @@ func (c *Catalog) createRepository(command *Command) Outcome {
 		c.insertRow(makeRepoKey(unfinalizedTable, id), new(numberRow))
 		return Outcome{}
 	}
+	c.addLifecycleEvent(model.RepoCreatedEvent, repository, command.Time)
 	return c.recordResult(command, appendValue(nil, repository))
 }
 

@@ -24,6 +24,11 @@ func listRestorableKeys(repository *model.Repository) [2]string {
 
 // deleteWithWindow deletes a live repository or a pending fork, with the restore window of command.
 func (c *Catalog) deleteWithWindow(repository model.Repository, command *Command) {
+	if repository.Phase == model.Live && command.Expire {
+		c.addLifecycleEvent(model.RepoExpiredEvent, &repository, command.Time)
+	} else if repository.Phase == model.Live {
+		c.addLifecycleEvent(model.RepoDeletedEvent, &repository, command.Time)
+	}
 	if command.RestoreWindow == 0 || repository.Phase != model.Live {
 		c.addTombstone(&repository, command)
 		c.markDeleted(repository)
@@ -78,6 +83,7 @@ func (c *Catalog) restoreRepository(command *Command) Outcome {
 	repository.ExpiresAt = ComputeExpiry(command.Time, command.Restore.TTLSeconds)
 	c.indexRepository(&repository)
 	c.putRepository(&repository)
+	c.addLifecycleEvent(model.RepoCreatedEvent, &repository, command.Time)
 	if c.version >= model.ClusterVersion4 && !repository.ParentID.IsZero() {
 		c.requestReview(repository.State.ID) // A review during the restore window copies nothing.
 	}

@@ -14,6 +14,7 @@ const (
 	feedPositionsKey       = "F" // -> feedPositions
 	retiredIndexKey        = "V" // -> numberRow (unused); present once retiredTable is maintained
 	lastExpiryKey          = "X" // -> lastExpiryRow; only release 06eae7c reads it
+	outboxIndexKey         = "O" // -> numberRow (the last index of an event that exceeded its log index)
 	attemptLogKey          = "a" // -> attemptLog
 	auditSealKey           = "S" // -> numberRow (see GetAuditSeal)
 	auditReservationKey    = "R" // -> numberRow (see GetAuditReservation)
@@ -23,7 +24,7 @@ const (
 	extentTable            = "b" // repository id, extent id -> extentRow
 	collectionTable        = "c" // kind of task, its arguments -> cursorRow
 	retiredTable           = "d" // repository id, RetiredSeq, ^AddedSeq, extent id -> numberRow (unused)
-	outboxTable            = "e" // log index -> OutboxEvent
+	outboxTable            = "e" // Origin.Index -> OutboxEvent
 	feedTable              = "f" // namespace, "/", position -> feedRow
 	feedSummaryTable       = "g" // namespace -> feedSummary
 	feedDeliveryTable      = "D" // feed shard, its epoch -> numberRow (last acknowledged position)

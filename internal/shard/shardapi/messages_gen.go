@@ -2210,8 +2210,8 @@ func (z *EventsCall) Msgsize() (s int) {
 func (z *FeedCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.TokenFamily.IsZero() {
 		zb0001Len--
@@ -2219,7 +2219,7 @@ func (z *FeedCall) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Search == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2255,7 +2255,14 @@ func (z *FeedCall) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cursor")
 			return
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		// string "Filter"
+		o = append(o, 0xa6, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72)
+		o, err = z.Filter.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Filter")
+			return
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Search"
 			o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x72, 0x63, 0x68)
 			if z.Search == nil {
@@ -2337,6 +2344,12 @@ func (z *FeedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Cursor")
 				return
 			}
+		case "Filter":
+			bts, err = z.Filter.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Filter")
+				return
+			}
 		case "Search":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -2403,7 +2416,7 @@ func (z *FeedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FeedCall) Msgsize() (s int) {
-	s = 1 + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 12 + z.TokenFamily.Msgsize() + 6 + msgp.Uint8Size + 7 + z.Cursor.Msgsize() + 7
+	s = 1 + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 12 + z.TokenFamily.Msgsize() + 6 + msgp.Uint8Size + 7 + z.Cursor.Msgsize() + 7 + z.Filter.Msgsize() + 7
 	if z.Search == nil {
 		s += msgp.NilSize
 	} else {
@@ -2416,12 +2429,16 @@ func (z *FeedCall) Msgsize() (s int) {
 func (z *FeedPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
-	if z.SearchResults == nil {
+	if z.FirstPageEnd == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.SearchResults == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2456,6 +2473,11 @@ func (z *FeedPage) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "FirstPageEnd"
+			o = append(o, 0xac, 0x46, 0x69, 0x72, 0x73, 0x74, 0x50, 0x61, 0x67, 0x65, 0x45, 0x6e, 0x64)
+			o = msgp.AppendUint64(o, z.FirstPageEnd)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "SearchResults"
 			o = append(o, 0xad, 0x53, 0x65, 0x61, 0x72, 0x63, 0x68, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SearchResults)))
@@ -2544,6 +2566,12 @@ func (z *FeedPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Next")
 				return
 			}
+		case "FirstPageEnd":
+			z.FirstPageEnd, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstPageEnd")
+				return
+			}
 		case "SearchResults":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2585,7 +2613,7 @@ func (z *FeedPage) Msgsize() (s int) {
 			s += z.Events[za0001].Msgsize()
 		}
 	}
-	s += 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size)) + 5 + z.Next.Msgsize() + 14 + msgp.ArrayHeaderSize
+	s += 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size)) + 5 + z.Next.Msgsize() + 13 + msgp.Uint64Size + 14 + msgp.ArrayHeaderSize
 	for za0003 := range z.SearchResults {
 		s += z.SearchResults[za0003].Msgsize()
 	}

@@ -30,6 +30,8 @@ type FeedCall struct {
 	TokenFamily model.TokenID `msg:",omitzero"`
 	Start       FeedStart
 	Cursor      model.FeedCursor
+	// Filter is ignored before cluster version 5.
+	Filter model.FeedFilter `msg:",omitempty"`
 	// Search, from cluster version 4, replaces Start and Cursor. Only an owner sets it.
 	Search *EventSearch `msg:",omitempty"`
 }
@@ -51,6 +53,8 @@ type FeedPage struct {
 	Events    []*model.FeedEvent
 	Positions []uint64
 	Next      model.FeedCursor
+	// FirstPageEnd, with StartAtOldest, is the position up to which Events is complete. It is 0 before cluster version 5.
+	FirstPageEnd uint64 `msg:",omitempty"`
 	// SearchResults is the only field of the answer to a call with Search.
 	SearchResults []model.RefEvent `msg:",omitempty"`
 }

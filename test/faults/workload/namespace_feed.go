@@ -3,9 +3,12 @@ package workload
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"gitfleet/api"
+	"gitfleet/client"
+	"gitfleet/internal/model"
 	"gitfleet/test/faults/history"
 )
 
@@ -34,10 +37,12 @@ func (s *session) auditNamespaceFeed() error {
 	ctx, cancel := context.WithTimeout(s.ctx, retryTimeout)
 	defer cancel()
 	start, events := s.getTime(), map[[2]string][][]history.Update{}
+	var commonOrder []api.RefEvent
 	for event, err := range admin.WatchNamespace(ctx, s.namespace, api.FirstEventCursor) {
 		if err != nil {
 			return fmt.Errorf("the feed of namespace %s lacks %d acknowledged commits: %w", s.namespace, len(missing), err)
 		}
+		commonOrder = append(commonOrder, event)
 		if !isExcluded[event.RepoID] {
 			key := [2]string{event.Repo, event.RepoID}
 			events[key] = append(events[key], convertEvent(event))
@@ -51,6 +56,52 @@ func (s *session) auditNamespaceFeed() error {
 	}
 	for key, repositoryEvents := range events {
 		s.recordOperation(history.Operation{Kind: history.Feed, Name: key[0], Repo: key[1], Start: start, Events: repositoryEvents}, nil)
+	}
+	return s.auditFeedPartitions(admin, commonOrder)
+}
+
+// auditFeedPartitions requires the partitions to divide the repositories, and each to have exactly their events of
+// commonOrder, in that order. It also requires a repository to be created and deleted in turn, and written only in between.
+func (s *session) auditFeedPartitions(admin *client.Client, commonOrder []api.RefEvent) error {
+	const partitionCount = 3
+	ctx, cancel := context.WithTimeout(s.ctx, retryTimeout)
+	defer cancel()
+	isExcluded, _ := findReposBeforeRollback(s.ListOperations())
+	for partition := range uint32(partitionCount) {
+		var expected []api.RefEvent
+		for _, event := range commonOrder {
+			if model.ComputePartitionKey(event.Repo)%partitionCount == partition {
+				expected = append(expected, event)
+			}
+		}
+		if len(expected) == 0 {
+			continue
+		}
+		options := client.FeedOptions{
+			Partition: fmt.Sprintf("%d/%d", partition, partitionCount),
+			Types:     []string{api.EventRefUpdate, api.EventRepoCreated, api.EventRepoDeleted, api.EventRepoExpired},
+		}
+		// The creation of a repository from before cluster version 5 has no event.
+		lastTypes := map[string]string{}
+		for event, err := range admin.WatchNamespaceWithOptions(ctx, s.namespace, api.FirstEventCursor, options) {
+			if err != nil {
+				return fmt.Errorf("partition %s of namespace %s lacks %d events: %w", options.Partition, s.namespace, len(expected), err)
+			}
+			last := lastTypes[event.RepoID]
+			wasLive := last == api.EventRepoCreated || last == api.EventRefUpdate
+			if last != "" && wasLive == (event.Type == api.EventRepoCreated) && !isExcluded[event.RepoID] {
+				return fmt.Errorf("partition %s has the event %+v after one of type %s", options.Partition, event, last)
+			}
+			if lastTypes[event.RepoID] = event.Type; event.Type != api.EventRefUpdate {
+				continue
+			}
+			if event.RepoID != expected[0].RepoID || !event.Time.Equal(expected[0].Time) || !slices.Equal(event.Updates, expected[0].Updates) && !event.Truncated {
+				return fmt.Errorf("partition %s has the event %+v, expected %+v", options.Partition, event, expected[0])
+			}
+			if expected = expected[1:]; len(expected) == 0 {
+				break
+			}
+		}
 	}
 	return nil
 }

@@ -431,8 +431,12 @@ class RefEvent(Model):
     cursor: str
     time: datetime | None = Field(default=None)
     updates: list[RefUpdate] = Field(default=[])
+    type: str | None = Field(default=None)
+    """The name of the event. Only in the feed of a namespace."""
     repo: str | None = Field(default=None)
     """Only in the feed of a namespace."""
+    labels: dict[str, str] = Field(default={})
+    """Those of the repository at the time of the event."""
     repo_id: str | None = Field(default=None)
     truncated: bool = Field(default=False)
     """The updates of this very large push are no longer available."""

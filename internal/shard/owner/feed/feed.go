@@ -5,14 +5,17 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
 )
@@ -22,6 +25,10 @@ import (
 const (
 	followedFeedDelay   = 25 * time.Millisecond
 	unfollowedFeedDelay = 5 * time.Second
+	// A small call lasts callInterval for each call that is being held, up to maxCallDuration. So 1,000
+	// senders make 4,000 calls a second, however early full entries end the delay.
+	callInterval    = 250 * time.Microsecond
+	maxCallDuration = 250 * time.Millisecond
 	// feedBatchBytes ends a call, an entry's delay and a page.
 	feedBatchBytes  = 256 << 10
 	feedWaitTimeout = 5 * time.Second
@@ -39,8 +46,9 @@ type feedBuffer struct {
 	// senderEpochs has the highest epoch of each EventSender, whose events may be uncommitted.
 	senderEpochs map[model.ShardID]model.RecoveryEpoch
 	// gapResults maps a cursor's epoch and the current one to the result of findFeedGap.
-	gapResults  sync.Map
-	gapSearches singleflight.Group
+	gapResults    sync.Map
+	gapSearches   singleflight.Group
+	heldCallCount atomic.Int64
 }
 
 type feedBatch struct {
@@ -129,19 +137,31 @@ func (l Leader) appendEvents(ctx context.Context, call *AppendEventsCall) (*appe
 			return nil, err
 		}
 	}
-	batch := l.State.Feeds.addEvents(l.Context, call, func(events []*catalog.OutboxEvent) error {
-		_, err := l.Propose(&catalog.Command{AppendEvents: events})
-		return err
-	})
+	feeds := &l.State.Feeds
+	releaseTime := time.Now().Add(min(time.Duration(feeds.heldCallCount.Add(1))*callInterval, maxCallDuration))
+	defer feeds.heldCallCount.Add(-1)
+	batch := feeds.addEvents(l.Context, call, l.commitEvents)
 	<-batch.done
 	if batch.err != nil {
 		return nil, batch.err
+	}
+	if remaining := time.Until(releaseTime); remaining > 0 && call.Msgsize() < feedBatchBytes/2 {
+		wait.Sleep(ctx, remaining)
 	}
 	response := &appendEventsResponse{Cursor: new(model.FeedCursor)}
 	return response, l.Replica.ViewCatalog(func(c *catalog.Catalog) error {
 		_, *response.Cursor = c.GetFeedBounds("")
 		return nil
 	})
+}
+
+func (l Leader) commitEvents(events []*catalog.OutboxEvent) error {
+	command := &catalog.Command{AppendEvents: events}
+	if l.Config.FeedLimits != (catalog.FeedLimits{}) && l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
+		command.FeedLimits = &l.Config.FeedLimits
+	}
+	_, err := l.Propose(command)
+	return err
 }
 
 func (l Leader) readFeed(ctx context.Context, call *shardapi.FeedCall) (*shardapi.FeedPage, error) {
@@ -163,37 +183,37 @@ func (l Leader) readFeed(ctx context.Context, call *shardapi.FeedCall) (*shardap
 	for deadline := time.Now().Add(feedWaitTimeout); ; {
 		changed := l.State.Feeds.RegisterReader()
 		page, err := l.readFeedPage(ctx, call)
-		if err != nil || len(page.Events) > 0 || time.Now().After(deadline) || !changed.WaitWithTimeout(ctx, time.Until(deadline)) {
-			return page, err
+		if err != nil {
+			return nil, err
 		}
+		if len(page.Events) > 0 || time.Now().After(deadline) || !page.HasMore && !changed.WaitWithTimeout(ctx, time.Until(deadline)) {
+			return &shardapi.FeedPage{Events: page.Events, Positions: page.Positions, Next: page.End}, nil
+		}
+		call.Cursor = page.End
 	}
 }
 
-func (l Leader) readFeedPage(ctx context.Context, call *shardapi.FeedCall) (*shardapi.FeedPage, error) {
-	page := new(shardapi.FeedPage)
-	return page, l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		if err := cmp.Or(kernel.CheckTokenAndFamily(c, call.Token, call.TokenFamily), c.CheckFeedCursor(call.Namespace, call.Cursor)); err != nil {
+func (l Leader) readFeedPage(ctx context.Context, call *shardapi.FeedCall) (page catalog.FeedPage, err error) {
+	err = l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		if err := cmp.Or(kernel.CheckTokenAndFamily(c, call.Token, call.TokenFamily), c.CheckFeedCursor(call.Namespace, call.Cursor, call.Filter)); err != nil {
 			return err
 		}
-		_, page.Next = c.GetFeedBounds(call.Namespace)
-		if isFull := fillFeedPage(page, c, call.Namespace, call.Cursor.Position); isFull {
-			page.Next.Position = page.Positions[len(page.Positions)-1]
-		}
+		page = c.ReadFeedPage(call.Namespace, call.Cursor.Position, call.Filter, feedBatchBytes)
 		return nil
 	})
+	if err != nil {
+		return page, err
+	}
+	return page, chargeScan(ctx, call.Namespace, &page)
 }
 
-func fillFeedPage(page *shardapi.FeedPage, c *catalog.Catalog, namespace string, afterPosition uint64) (isFull bool) {
-	byteCount := 0
-	for position, event := range c.ListFeed(namespace, afterPosition) {
-		page.Events = append(page.Events, event)
-		page.Positions = append(page.Positions, position)
-		byteCount += event.Msgsize()
-		if byteCount >= feedBatchBytes {
-			return true
-		}
+// chargeScan charges a reader that is behind for the rows that it skips. Its gateway charges the events that it gets.
+func chargeScan(ctx context.Context, namespace string, page *catalog.FeedPage) error {
+	cost := limiter.EstimateStreamCost(page.ScannedBytes)
+	if !page.HasMore || limiter.IsWithinQuantum(cost) {
+		return nil
 	}
-	return false
+	return limiter.Get().WaitForCPU(ctx, scheduler.NewKey(namespace+"/"), cost)
 }
 
 // startFeed returns the first cursor of a stream as Next. For StartAtOldest it adds the events after that cursor,
@@ -209,12 +229,12 @@ func (l Leader) startFeed(ctx context.Context, call *shardapi.FeedCall) (*sharda
 	err = l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
 		switch oldest, newest := c.GetFeedBounds(call.Namespace); call.Start {
 		case shardapi.StartAtOldest:
-			page.Next = oldest
-			fillFeedPage(page, c, call.Namespace, oldest.Position)
+			first := c.ReadFeedPage(call.Namespace, oldest.Position, call.Filter, feedBatchBytes)
+			page.Next, page.Events, page.Positions, page.FirstPageEnd = oldest, first.Events, first.Positions, first.End.Position
 		case shardapi.StartNow:
 			page.Next = newest
 		}
-		return cmp.Or(kernel.CheckTokenAndFamily(c, call.Token, call.TokenFamily), c.CheckFeedCursor(call.Namespace, page.Next))
+		return cmp.Or(kernel.CheckTokenAndFamily(c, call.Token, call.TokenFamily), c.CheckFeedCursor(call.Namespace, page.Next, call.Filter))
 	})
 	if err != nil || call.Start != shardapi.StartNow {
 		return page, err

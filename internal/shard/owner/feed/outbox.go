@@ -20,13 +20,21 @@ import (
 // OutboxPageSize bounds the events that one round queues, and that one log entry removes.
 const OutboxPageSize = 1024
 
+// Delivered events leave the outbox with a push or another command that may add events, at most once in
+// minTrimInterval or half a page. Only a full page, or maxTrimInterval without such a command, costs an entry.
+const (
+	minTrimInterval = 10 * time.Second
+	maxTrimInterval = 10 * time.Minute
+)
+
 // outbox is the progress of one leader, in one term, in forwarding its shard's events to their feeds.
 // The next leader starts again at the oldest event that was not trimmed; a feed ignores repetitions.
 type outbox struct {
-	Leader    Leader
-	trimmedAt time.Time
+	Leader Leader
 
-	Mutex            sync.Mutex
+	Mutex sync.Mutex
+	// waitingSince is when the first of DeliveredIndexes was delivered.
+	waitingSince     time.Time
 	queuedIndex      uint64
 	DeliveredIndexes []uint64
 	// unrecordedDeliveries has the last cursor of each feed shard that acknowledged events of DeliveredIndexes.
@@ -40,7 +48,7 @@ func (s *shardState) startOutbox() {
 	s.service.StartLeaderLoop(s.Shard, "outbox", &s.outboxSignal, func(l Leader) (time.Duration, error) {
 		current := s.Outbox.Load()
 		if current == nil || current.Leader.Term != l.Term {
-			current = &outbox{Leader: l, trimmedAt: time.Now(), unrecordedDeliveries: map[model.ShardID]model.FeedCursor{}}
+			current = &outbox{Leader: l, unrecordedDeliveries: map[model.ShardID]model.FeedCursor{}}
 			s.Outbox.Store(current)
 		}
 		queuedCount, queueErr := current.queueEvents()
@@ -52,15 +60,23 @@ func (s *shardState) startOutbox() {
 	})
 }
 
-// ForwardNewEvents follows the proposal of a push. It usually wakes no goroutine, which would cost more than the rest of the feed.
-func (l Leader) ForwardNewEvents() {
-	if current := l.State.Outbox.Load(); current != nil && current.Leader.Term == l.Term {
-		queuedCount, err := current.queueEvents()
-		if err == nil && queuedCount < OutboxPageSize {
-			return
-		}
+// proposeWithEvents adds a due trim to command, and forwards its events. It usually wakes no goroutine, which
+// would cost more than the rest of the feed.
+func (l Leader) proposeWithEvents(command *catalog.Command) (catalog.Outcome, error) {
+	current := l.State.Outbox.Load()
+	if current == nil || current.Leader.Term != l.Term {
+		defer l.State.outboxSignal.Notify()
+		return l.CommitCommand(command)
 	}
-	l.State.outboxSignal.Notify()
+	hasTrim := l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5 && current.beginTrim(command, OutboxPageSize/2, minTrimInterval)
+	outcome, err := l.CommitCommand(command)
+	if hasTrim {
+		current.endTrim(command, err == nil)
+	}
+	if queuedCount, queueErr := current.queueEvents(); queueErr != nil || queuedCount == OutboxPageSize {
+		l.State.outboxSignal.Notify()
+	}
+	return outcome, err
 }
 
 // queueEvents gives the forwarder the next page of the outbox.
@@ -81,32 +97,46 @@ func (o *outbox) queueEvents() (queuedCount int, err error) {
 	return len(events), err
 }
 
-// trimDelivered waits for a full page or for most of MaintenanceInterval, so that its entry is shared by many pushes.
 func (o *outbox) trimDelivered() (trimmedCount int, err error) {
-	o.Mutex.Lock()
-	indexes := o.DeliveredIndexes[:min(len(o.DeliveredIndexes), OutboxPageSize)]
-	if len(indexes) == 0 || len(indexes) < OutboxPageSize && time.Since(o.trimmedAt) < kernel.MaintenanceInterval*2/3 && !o.isTrimRequested {
-		o.Mutex.Unlock()
+	command := new(catalog.Command)
+	if !o.beginTrim(command, OutboxPageSize, maxTrimInterval) {
 		return 0, nil
 	}
-	command := &catalog.Command{TrimOutbox: indexes}
+	if _, err = o.Leader.Propose(command); err == nil {
+		trimmedCount = len(command.TrimOutbox)
+	}
+	o.endTrim(command, err == nil)
+	return trimmedCount, err
+}
+
+// beginTrim moves a page of delivered events to command, if there are minCount or the first has waited for minAge.
+func (o *outbox) beginTrim(command *catalog.Command, minCount int, minAge time.Duration) (hasBegun bool) {
+	o.Mutex.Lock()
+	defer o.Mutex.Unlock()
+	count := min(len(o.DeliveredIndexes), OutboxPageSize)
+	if count == 0 || count < minCount && time.Since(o.waitingSince) < minAge && !o.isTrimRequested {
+		return false
+	}
+	command.TrimOutbox, o.DeliveredIndexes, o.isTrimRequested = o.DeliveredIndexes[:count:count], o.DeliveredIndexes[count:], false
 	for shard, cursor := range o.unrecordedDeliveries {
 		command.FeedDeliveries = append(command.FeedDeliveries, catalog.FeedDelivery{Shard: shard, Cursor: cursor})
 	}
-	o.Mutex.Unlock()
-	if _, err := o.Leader.Propose(command); err != nil {
-		return 0, err
-	}
-	o.trimmedAt = time.Now()
+	return true
+}
+
+// endTrim removes what beginTrim has added from command, which its caller may propose again.
+func (o *outbox) endTrim(command *catalog.Command, isApplied bool) {
 	o.Mutex.Lock()
 	defer o.Mutex.Unlock()
-	o.DeliveredIndexes, o.isTrimRequested = o.DeliveredIndexes[len(indexes):], false
+	if !isApplied {
+		o.DeliveredIndexes = append(o.DeliveredIndexes, command.TrimOutbox...)
+	}
 	for _, recorded := range command.FeedDeliveries {
-		if o.unrecordedDeliveries[recorded.Shard] == recorded.Cursor {
+		if isApplied && o.unrecordedDeliveries[recorded.Shard] == recorded.Cursor {
 			delete(o.unrecordedDeliveries, recorded.Shard)
 		}
 	}
-	return len(indexes), nil
+	command.TrimOutbox, command.FeedDeliveries = nil, nil
 }
 
 func (o *outbox) getUnrecordedDelivery(feedShard model.ShardID) (cursor model.FeedCursor, found bool) {
@@ -143,6 +173,9 @@ func (e queuedEvent) markDelivered(feedShard model.ShardID, cursor *model.FeedCu
 	defer e.outbox.Mutex.Unlock()
 	if cursor != nil {
 		e.outbox.unrecordedDeliveries[feedShard] = *cursor
+	}
+	if len(e.outbox.DeliveredIndexes) == 0 {
+		e.outbox.waitingSince = time.Now()
 	}
 	e.outbox.DeliveredIndexes = append(e.outbox.DeliveredIndexes, e.index)
 	if len(e.outbox.DeliveredIndexes) == OutboxPageSize {

@@ -3,13 +3,12 @@ package feed
 import (
 	"cmp"
 	"context"
+	"math"
 
-	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -31,7 +30,7 @@ type EventCollector struct {
 func (e *EventCollector) isFull() bool { return e.byteCount >= feedBatchBytes }
 
 func (e *EventCollector) VisitEvent(stored *model.FeedEvent) error {
-	if stored.Repo != e.Search.Repo || e.isFull() {
+	if stored.Repo != e.Search.Repo || stored.Type != model.RefUpdateEvent || e.isFull() {
 		return nil
 	}
 	var event model.RefEvent
@@ -68,7 +67,8 @@ func (l Leader) readPurgedEvents(ctx context.Context, call *shardapi.EventsCall,
 		return nil, err
 	}
 	if len(events) == 0 {
-		page, err := l.Router.ReadFeed(ctx, &shardapi.FeedCall{Namespace: model.GetNamespace(target.Name), Search: search})
+		filter := model.FeedFilter{PartitionIndex: model.ComputePartitionKey(target.Name) % math.MaxUint32, PartitionCount: math.MaxUint32}
+		page, err := l.Router.ReadFeed(ctx, &shardapi.FeedCall{Namespace: model.GetNamespace(target.Name), Search: search, Filter: filter})
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +106,7 @@ func (l Leader) searchFeed(ctx context.Context, call *shardapi.FeedCall) (*shard
 	}
 	collector, feedLength := &EventCollector{Search: *call.Search}, newest.Position-oldest.Position
 	for suffixLength := uint64(InitialFeedSuffixLength); ; suffixLength *= 2 {
-		err := l.scanFeed(ctx, call.Namespace, collector, newest.Position-min(suffixLength, feedLength), newest.Position)
+		err := l.scanFeed(ctx, call, collector, newest.Position-min(suffixLength, feedLength), newest.Position)
 		if err != nil || len(collector.Events) > 0 || suffixLength >= feedLength {
 			return &shardapi.FeedPage{SearchResults: collector.Events}, err
 		}
@@ -114,20 +114,18 @@ func (l Leader) searchFeed(ctx context.Context, call *shardapi.FeedCall) (*shard
 }
 
 // scanFeed passes the events after afterPosition to collector, until that is full or has visited lastPosition.
-func (l Leader) scanFeed(ctx context.Context, namespace string, collector *EventCollector, afterPosition, lastPosition uint64) error {
+func (l Leader) scanFeed(ctx context.Context, call *shardapi.FeedCall, collector *EventCollector, afterPosition, lastPosition uint64) error {
 	for afterPosition < lastPosition && !collector.isFull() {
-		page := new(shardapi.FeedPage)
-		hasMore, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) bool { return fillFeedPage(page, c, namespace, afterPosition) })
-		for index, event := range page.Events {
-			afterPosition = page.Positions[index]
+		page, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) catalog.FeedPage {
+			return c.ReadFeedPage(call.Namespace, afterPosition, call.Filter, feedBatchBytes)
+		})
+		for _, event := range page.Events {
 			err = cmp.Or(err, collector.VisitEvent(event))
 		}
-		if err != nil || !hasMore {
+		if err := cmp.Or(err, chargeScan(ctx, call.Namespace, &page)); err != nil || !page.HasMore {
 			return err
 		}
-		if err := limiter.Get().WaitForCPU(ctx, scheduler.NewKey(namespace+"/"), limiter.EstimateMessageCost(feedBatchBytes)); err != nil {
-			return err
-		}
+		afterPosition = page.End.Position
 	}
 	return nil
 }

@@ -1,9 +1,10 @@
-// Package feed serves the ref events of repositories, and forwards them to the feeds of their namespaces.
+// Package feed serves the ref events of repositories, and forwards them and the lifecycle events to the feeds of their namespaces.
 package feed
 
 import (
 	"sync/atomic"
 
+	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/wait"
@@ -41,6 +42,9 @@ func NewService(node *kernel.Node) *Service {
 		shard.AddTask(state.startOutbox)
 		return func(l kernel.Leader) Leader { return Leader{l, s, state} }
 	})
+	node.ProposeWithEvents = func(l kernel.Leader, command *catalog.Command) (catalog.Outcome, error) {
+		return s.Bind(l).proposeWithEvents(command)
+	}
 	return s
 }
 

@@ -70,6 +70,14 @@ func (l Leader) HasTermEnded() bool {
 
 // Propose commits command and returns its outcome, or the outcome's error.
 func (l Leader) Propose(command *catalog.Command) (catalog.Outcome, error) {
+	if l.node.ProposeWithEvents != nil && command.MayAddEvents() {
+		return l.node.ProposeWithEvents(l, command)
+	}
+	return l.CommitCommand(command)
+}
+
+// CommitCommand is Propose without Node.ProposeWithEvents.
+func (l Leader) CommitCommand(command *catalog.Command) (catalog.Outcome, error) {
 	if command.Time == 0 {
 		now, err := l.ReadClock()
 		if err != nil {

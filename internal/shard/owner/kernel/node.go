@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/chunkcache"
@@ -39,6 +40,8 @@ type Config struct {
 	UnreachableRetention time.Duration
 	// LFSProtection is how long an upload, or the answer that an object is already stored, protects an LFS object.
 	LFSProtection time.Duration
+	// FeedLimits applies to the feeds of namespaces. The zero value selects those of cluster version 4.
+	FeedLimits catalog.FeedLimits
 	// MaxRepositoryBytes limits the repositories that have no MaxBytes.
 	MaxRepositoryBytes int64
 
@@ -50,6 +53,8 @@ type Config struct {
 type Node struct {
 	Config *Config
 	Router *router.Router
+	// ProposeWithEvents, if not nil, proposes each command that may add to the outbox, by calling Leader.CommitCommand.
+	ProposeWithEvents func(Leader, *catalog.Command) (catalog.Outcome, error)
 
 	shards model.ShardTable[Shard]
 	// openFeatures has a function for each Feature, which returns its element of Shard.bindings.

@@ -282,7 +282,6 @@ func (l Leader) commitEffect(command *catalog.Command, stages []*extents.Stage, 
 	start := time.Now()
 	outcome, err := l.Propose(command)
 	timeline.RecordStage(l.Context, "replicate", start)
-	l.service.feed.Bind(l.Leader).ForwardNewEvents()
 	if err != nil {
 		return 0, err
 	}

@@ -13,6 +13,8 @@ from .._response import EventParser, convert_error, decode_model
 from .._retry import INITIAL_BACKOFF, AttemptError
 from .transport import AsyncTransport
 
+_CHANGE_TYPES = (b"ref_update", b"repo_created", b"repo_deleted", b"repo_expired")
+
 
 class AsyncRefFeed:
     """A context manager that yields every ref event after a cursor, once and in order, and reconnects as needed.
@@ -21,7 +23,7 @@ class AsyncRefFeed:
     """
 
     cursor: str
-    """The position after the last event that was yielded, or else the starting position."""
+    """The position after the last event that was yielded or that a filter omitted, or else the starting position."""
 
     def __init__(self, transport: AsyncTransport, request: Request) -> None:
         self._transport = transport
@@ -54,7 +56,7 @@ class AsyncRefFeed:
             self._events = self._read_connections()
 
     async def _read_connections(self) -> AsyncGenerator[models.RefEvent | None, None]:
-        """Yields None for a ready event."""
+        """Yields None for a ready or progress event."""
         while True:
             response, url_index = await self._transport.open_response(self._request)
             try:
@@ -66,10 +68,10 @@ class AsyncRefFeed:
                                 details = decode_model(models.ErrorResponse, data).error
                                 if not details.retryable:
                                     raise convert_error(details, response)
-                            elif event_type in (b"ready", b"ref_update"):
+                            elif event_type in _CHANGE_TYPES or event_type in (b"ready", b"progress"):
                                 event = decode_model(models.RefEvent, data)
                                 self.cursor = self._request.query["cursor"] = event.cursor
-                                yield event if event_type == b"ref_update" else None
+                                yield event if event_type in _CHANGE_TYPES else None
             except AttemptError as failure:
                 raise failure.error from None
             finally:

@@ -14,6 +14,8 @@ from .._response import EventParser, convert_error, decode_model
 from .._retry import INITIAL_BACKOFF, AttemptError
 from .transport import Transport
 
+_CHANGE_TYPES = (b"ref_update", b"repo_created", b"repo_deleted", b"repo_expired")
+
 
 class RefFeed:
     """A context manager that yields every ref event after a cursor, once and in order, and reconnects as needed.
@@ -22,7 +24,7 @@ class RefFeed:
     """
 
     cursor: str
-    """The position after the last event that was yielded, or else the starting position."""
+    """The position after the last event that was yielded or that a filter omitted, or else the starting position."""
 
     def __init__(self, transport: Transport, request: Request) -> None:
         self._transport = transport
@@ -55,7 +57,7 @@ class RefFeed:
             self._events = self._read_connections()
 
     def _read_connections(self) -> Generator[models.RefEvent | None, None]:
-        """Yields None for a ready event."""
+        """Yields None for a ready or progress event."""
         while True:
             response, url_index = self._transport.open_response(self._request)
             try:
@@ -67,10 +69,10 @@ class RefFeed:
                                 details = decode_model(models.ErrorResponse, data).error
                                 if not details.retryable:
                                     raise convert_error(details, response)
-                            elif event_type in (b"ready", b"ref_update"):
+                            elif event_type in _CHANGE_TYPES or event_type in (b"ready", b"progress"):
                                 event = decode_model(models.RefEvent, data)
                                 self.cursor = self._request.query["cursor"] = event.cursor
-                                yield event if event_type == b"ref_update" else None
+                                yield event if event_type in _CHANGE_TYPES else None
             except AttemptError as failure:
                 raise failure.error from None
             finally:

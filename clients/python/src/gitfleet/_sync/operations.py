@@ -851,19 +851,36 @@ class Operations:
         )
         return RefFeed(self._transport, request)
 
-    def stream_namespace_events(self, namespace: str, *, cursor: str | None = None) -> RefFeed:
-        """Follow the ref updates of every repository of a namespace.
+    def stream_namespace_events(
+        self,
+        namespace: str,
+        *,
+        cursor: str | None = None,
+        partition: str | Omitted = OMITTED,
+        ref_prefix: str | Omitted = OMITTED,
+        types: str | Omitted = OMITTED,
+    ) -> RefFeed:
+        """Follow the changes of the repositories of a namespace.
 
-        Result: The events of a repository's feed, with repo and repo_id.
+        Result: The events of a repository's feed, with type, repo, repo_id and labels. With a filter, a
+        progress event has a cursor after the omitted events.
 
         cursor: Start after this event. 0 is the oldest retained event. By default, now.
+
+        partition: I/N selects the I-th of N disjoint sets of repositories, counted from 0. N is at most
+        1024. A cursor is valid only for its own partition.
+
+        ref_prefix: Report only the updates of refs that start with this.
+
+        types: Any of ref_update (the default), repo_created, repo_deleted and repo_expired, separated by
+        commas.
         """
         request = Request(
             "GET",
             f"/v1/namespaces/{escape_segment(namespace)}/events",
             statuses=(200,),
             media_types=("text/event-stream",),
-            query={"cursor": cursor},
+            query={"cursor": cursor, "partition": partition, "ref_prefix": ref_prefix, "types": types},
         )
         return RefFeed(self._transport, request)
 
