@@ -185,13 +185,18 @@ func getOwnFlowKey(key scheduler.Key) scheduler.Key {
 // longCallCost is charged before a call of unknown and high cost, so that a flood of first calls does not start at once.
 const longCallCost = maxAddedDelay / 2
 
-// AdmitLongCall precedes such a call. It waits while the family of key has a deficit.
+// AdmitLongCall precedes such a call. It waits while the family of key has a deficit, unless the repository has
+// credit of its own. Otherwise one costly push to a parent would wait for the clones of all its forks.
 func (l *Limiter) AdmitLongCall(ctx context.Context, key scheduler.Key) error {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
 	l.pushes.removeRepository(repository)
 	family.addBalance(-longCallCost)
+	if repository.balance >= longCallCost {
+		repository.addBalance(-longCallCost)
+		return nil
+	}
 	return l.waitForDeficit(ctx, key, key, maxBalance, now)
 }
 
@@ -200,7 +205,8 @@ func (l *Limiter) AdmitLongCall(ctx context.Context, key scheduler.Key) error {
 func (l *Limiter) ChargeLongCall(key scheduler.Key, cost time.Duration) {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
-	_, family := l.accounts.getAccounts(key)
+	repository, family := l.accounts.getAccounts(key)
+	repository.addBalance(-min(cost, max(repository.balance, 0)))
 	l.chargeFamily(family, cost, now)
 }
 
@@ -209,8 +215,8 @@ func (l *Limiter) ChargeLongCall(key scheduler.Key, cost time.Duration) {
 func (l *Limiter) TryAdmitCostlyCall(key scheduler.Key) bool {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
-	_, family := l.accounts.getAccounts(key)
-	if family.balance+family.getRecentCredit(now) >= longCallCost {
+	repository, family := l.accounts.getAccounts(key)
+	if max(family.balance+family.getRecentCredit(now), repository.balance) >= longCallCost {
 		family.addBalance(-quantum)
 		return true
 	}

@@ -179,3 +179,29 @@ func TestLimiter_AdmitSharedRequest_delaysOnlyFrequentListings(t *testing.T) {
 		require.InEpsilon(t, minElasticShare, float64(floodCount.Load())*cost.Seconds()/time.Since(start).Seconds(), 0.3)
 	})
 }
+
+func TestLimiter_costlyCallOfAParentWithCreditPassesTheClonesOfItsForks(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.startCongestion()
+		keys := listKeys("a", 1, 200)
+		parent := keys[0]
+		s.startClients(EstimatePrepaidCost(1<<30), keys[1:]...)
+		for range 100 {
+			s.measureWait(t, parent, RequestCost)
+			time.Sleep(30 * time.Millisecond)
+		}
+		s.ChargeLongCall(keys[1], maxBalance)
+		require.False(t, s.TryAdmitCostlyCall(keys[1]))
+		require.True(t, s.TryAdmitCostlyCall(parent))
+		measureLongCallWait := func() time.Duration {
+			start := time.Now()
+			require.NoError(t, s.AdmitLongCall(s.ctx, parent))
+			return time.Since(start)
+		}
+		require.Zero(t, measureLongCallWait())
+
+		s.ChargeLongCall(parent, maxBalance)
+		require.False(t, s.TryAdmitCostlyCall(parent))
+		require.Greater(t, measureLongCallWait(), sustainedLoadWindow)
+	})
+}
