@@ -85,3 +85,31 @@ Only its builder has a derived pack, so that node's crash aborted the clones tha
 | Plan the request again and skip the bytes already sent | Chosen. The gateway keeps a CRC-32 of what it sent, and continues only if the new pack has the same size and the same beginning. The response is then exactly the new pack. |
 
 Planning is deterministic: a depth-1 clone (7.7 MB) and a full clone (976 MB) of `HEAD~20000` of the 1.6 GiB history were byte-identical after each of two cluster restarts. A compaction between the two plans can change the bytes. The clone is then aborted, which is why the first option stays.
+
+## The first clone at each of many commits
+
+The target is 120 ms of CPU for a first depth-1 clone, over 500 commits of a real history. A profile of django divided the workers' time as follows.
+
+| Part | Share | Change |
+| --- | --: | --- |
+| Rebuilding and deflating the objects that no neighbor has | 34% | None. `prewarm` sorts its commits, so each has the nearest neighbor |
+| Walking all 3,000 trees | 21% | The set of objects is the neighbor's, minus and plus the difference. Its repeated objects are carried along as a superset |
+| An attempt in a shared worker that ends at the work limit, partly within the other rows | 15% | After one such refusal, the history's derivations go to a reserved exclusive worker for a minute |
+| Searching better bases for the same large files | 11% | That worker keeps the results, also the failed ones |
+
+These figures are the server CPU of a fork and its clone in ms, for 100 of 3,500 commits, which is the density of 500 in the newer half of django. Three nodes
+shared four vCPUs, whose host withheld up to half of their time. That about doubles every figure, so the two versions ran at the same time, and only the ratios hold.
+
+| | Before | After |
+| --- | --: | --: |
+| First clone, in random order | 383, 370 | 289 |
+| `prewarm`, and the first clone after it | | 170 and 91 |
+| Repeated clone | 48, 63 | 61, 48 |
+
+Applied to the 177 ms that a quiet machine had measured, the ratio of 0.76 gives about 135 ms, so **the target is missed without `prewarm`.** Rebuilding is
+now 69% of a derivation, and deflating 50%. A faster level would save a third of that once, and cost 4 to 12% more bytes in each of the 20 clones of a commit.
+The first clone after `prewarm` still copies the pack to its gateway and hashes it.
+
+`prewarm` is a fetch whose plan the owner drops. It keeps nothing longer than a clone does, because a derived pack has object contents, which must leave the
+caches within minutes of a garbage collection. A fork with `commit` starts the same fetch. Its client may want a blobless clone or none, so a gateway runs
+only one of those at a time. That start saves waiting and no CPU, and its gain was not measured.
