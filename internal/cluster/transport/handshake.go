@@ -25,6 +25,15 @@ const (
 	maxQueueDelay             = 300 * time.Millisecond
 )
 
+// A node that dials a seed then downloads the map and calls the placement leader. So a seed of a running cluster
+// lets such dials wait for their turn, which costs neither side anything, as a refusal and a new dial would.
+// See journal/measurements/growth-on-machines.md.
+const (
+	seedHandshakesPerCoreSecond = 8
+	seedHandshakeBurst          = 32
+	seedHandshakeTimeout        = 2 * time.Minute
+)
+
 var errAbandonedHandshake = errors.New("the dialer closed the connection while its handshake was queued")
 
 // HandshakeCounts are the numbers of direct connections that a node has established with other members.
@@ -52,13 +61,33 @@ func (n *Network) waitInHandshakeQueue(ctx context.Context) error {
 	return nil
 }
 
+// waitInSeedQueue paces the handshakes of callers that dial this node as a seed. An abandoned one uses no turn.
+func (n *Network) waitInSeedQueue(ctx context.Context, conn *socket.Conn) error {
+	select {
+	case n.seedQueueHead <- struct{}{}:
+		defer func() { <-n.seedQueueHead }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if conn.IsClosedByPeer() {
+		return errAbandonedHandshake
+	}
+	return n.seedHandshakes.Wait(ctx)
+}
+
 // secureDialed is the client side of a handshake. It closes conn on failure.
 func (n *Network) secureDialed(ctx context.Context, conn net.Conn, config *tls.Config) (*socket.SecureConn, error) {
 	if err := n.waitInHandshakeQueue(ctx); err != nil {
 		conn.Close()
 		return nil, err
 	}
-	secured, err := n.performHandshake(ctx, socket.Secure(socket.Wrap(conn), config, tls.Client))
+	timeout := handshakeTimeout
+	if config.ServerName == clusterHostName {
+		timeout = seedHandshakeTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.ExtendTimeout(timeout))
+	defer cancel()
+	secured, err := performHandshake(ctx, socket.Secure(socket.Wrap(conn), config, tls.Client))
 	if errors.As(err, new(x509.UnknownAuthorityError)) {
 		n.hasSecretMismatch.Store(true)
 		err = fmt.Errorf("the nodes have no valid secret in common; compare their secret files: %w", err)
@@ -73,7 +102,18 @@ func (n *Network) TakeSecretMismatch() bool { return n.hasSecretMismatch.Swap(fa
 // the queue when its ClientHello has arrived, so a silent one delays no other.
 func (n *Network) secureAccepted(conn net.Conn) (*socket.SecureConn, error) {
 	wrapped, config := socket.Wrap(conn), n.credentials.Load().config.Clone()
+	ctx, cancel := context.WithCancel(n.lifetime)
+	defer cancel()
+	timeout := time.AfterFunc(n.ExtendTimeout(handshakeTimeout), cancel)
+	defer timeout.Stop()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hello.ServerName == clusterHostName && n.getClusterID() != "" {
+			timeout.Reset(seedHandshakeTimeout)
+			if err := n.waitInSeedQueue(hello.Context(), wrapped); err != nil {
+				return nil, err
+			}
+			timeout.Reset(n.ExtendTimeout(handshakeTimeout))
+		}
 		if err := n.waitInHandshakeQueue(hello.Context()); err != nil {
 			return nil, err
 		}
@@ -83,12 +123,10 @@ func (n *Network) secureAccepted(conn net.Conn) (*socket.SecureConn, error) {
 		servedHandshakes.Inc()
 		return nil, n.verifyClusterID(hello, conn)
 	}
-	return n.performHandshake(n.lifetime, socket.Secure(wrapped, config, tls.Server))
+	return performHandshake(ctx, socket.Secure(wrapped, config, tls.Server))
 }
 
-func (n *Network) performHandshake(ctx context.Context, side *socket.SecureConn) (*socket.SecureConn, error) {
-	ctx, cancel := context.WithTimeout(ctx, n.ExtendTimeout(handshakeTimeout))
-	defer cancel()
+func performHandshake(ctx context.Context, side *socket.SecureConn) (*socket.SecureConn, error) {
 	if err := side.HandshakeContext(ctx); err != nil {
 		side.Close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", side.RemoteAddr(), err)

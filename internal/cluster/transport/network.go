@@ -67,7 +67,8 @@ type Network struct {
 
 	credentials                              atomic.Pointer[credentials]
 	hasSecretMismatch                        atomic.Bool
-	handshakeSlots                           chan struct{}
+	handshakeSlots, seedQueueHead            chan struct{}
+	seedHandshakes                           *rate.Limiter
 	dialProblems                             chan model.NodeID
 	dialedCount, acceptedCount, delayedCount atomic.Uint64
 	unverified                               unverifiedConnections
@@ -96,7 +97,8 @@ func NewNetwork(config Config) (*Network, error) {
 	n := &Network{
 		config: config, privateKey: generatePrivateKey(), listener: listener, mux: NewMux(), executor: newExecutor(), conns: map[*Conn]struct{}{},
 		relayDials: rate.NewLimiter(relayDialsPerSecond, relayDialBurst), dialProblems: make(chan model.NodeID, 1),
-		handshakeSlots: make(chan struct{}, runnableHandshakesPerCore*runtime.GOMAXPROCS(0)),
+		handshakeSlots: make(chan struct{}, runnableHandshakesPerCore*runtime.GOMAXPROCS(0)), seedQueueHead: make(chan struct{}, 1),
+		seedHandshakes: rate.NewLimiter(rate.Limit(seedHandshakesPerCoreSecond*runtime.GOMAXPROCS(0)), seedHandshakeBurst),
 	}
 	if err := n.SetSecrets([][]byte{config.Secret}); err != nil {
 		listener.Close()
