@@ -25,6 +25,7 @@ type leaderState struct {
 	// updateMutex serializes updates of the map and guards the fields below it.
 	updateMutex sync.Mutex
 	detector    *failureDetector
+	joins       joinWave
 	// plannedVersion and plannedWaiting are the last input for which no move was planned.
 	plannedVersion uint64
 	plannedWaiting map[model.ShardID]bool
@@ -150,6 +151,9 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 	reports := s.leader.listReports(term, reportTimeout)
 	nodes := s.leader.detector.listChangedNodes(current, reports, now, reportTimeout)
 	for _, node := range nodes {
+		if current.GetNode(node.ID) == nil {
+			s.leader.joins.addNode(node.ID, now)
+		}
 		slog.Info("node changed", "peer", node.Name, "address", node.Address, "state", getNodeState(&node, true), "disk_full", node.Space == plan.Full,
 			"maintenance", node.InMaintenance, "repair_deferred", node.IsRepairDeferred())
 	}
@@ -188,10 +192,18 @@ func (s *Service) planMoves(current *plan.Map, term uint64) (*plan.Update, error
 	if current.Version == s.leader.plannedVersion && maps.Equal(waiting, s.leader.plannedWaiting) {
 		return nil, nil
 	}
-	if shards := plan.PlanMoves(current, s.MaxMovesPerNode, waiting); len(shards) > 0 {
+	input, isJoining := current, s.leader.joins.isRunning(time.Now())
+	if isJoining {
+		input = s.leader.joins.limitNodes(current)
+	}
+	if shards := plan.PlanMoves(input, s.MaxMovesPerNode, waiting); len(shards) > 0 {
 		slog.Info("planned moves", "map_version", current.Version+1, "shard_count", len(shards))
 		s.leaderSignal.Notify()
 		return current.NewUpdate(nil, shards), nil
+	}
+	if isJoining {
+		s.leaderSignal.Notify()
+		return nil, nil
 	}
 	s.leader.plannedVersion, s.leader.plannedWaiting = current.Version, waiting
 	if current.CountMovingShards() == 0 {

@@ -7,6 +7,9 @@ import "slices"
 const (
 	// A node with more replicas than replicasPerMove multiplies its limit.
 	replicasPerMove = 256
+	// So does one that is more than surplusPerMove above the mean, up to the limit of a node with every shard.
+	// Otherwise a node that empties into a much larger cluster would get slower and slower.
+	surplusPerMove = 16
 	// One of shardsPerClusterMove shards may move at once, and at least the limits of minBusyNodeCount nodes.
 	shardsPerClusterMove = 32
 	minBusyNodeCount     = 4
@@ -20,8 +23,13 @@ func (p *planner) setMoveLimits(maxMovesPerNode int) {
 	for _, m := range p.members {
 		maxReplicaCount = max(maxReplicaCount, m.replicaCount)
 	}
-	p.maxMovesPerNode = maxMovesPerNode * max(maxReplicaCount/replicasPerMove, 1)
+	p.maxMovesPerNode = maxMovesPerNode * computeMoveFactor(maxReplicaCount, len(p.members), len(p.shards))
 	p.maxClusterMoves = max(len(p.shards)/shardsPerClusterMove, minBusyNodeCount*p.maxMovesPerNode)
+}
+
+func computeMoveFactor(maxReplicaCount, nodeCount, shardCount int) int {
+	surplus := maxReplicaCount - ReplicationFactor*shardCount/max(nodeCount, 1)
+	return max(maxReplicaCount/replicasPerMove, min(surplus/surplusPerMove, shardCount/replicasPerMove), 1)
 }
 
 func (p *planner) hasClusterBudget() bool { return p.clusterMoveCount < p.maxClusterMoves }

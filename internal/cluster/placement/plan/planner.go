@@ -242,7 +242,7 @@ func (p *planner) moveBestReplica(destination *member, minSourceCount int, shard
 	bestCost := math.MaxInt
 	for _, source := range p.members {
 		sourceCost := -source.replicaCount * replicaCost
-		if source.replicaCount < minSourceCount || sourceCost+2*missingPeerCost >= bestCost {
+		if source.replicaCount < minSourceCount || p.isBusy(source) || sourceCost+2*missingPeerCost >= bestCost {
 			continue
 		}
 		for _, shard := range shardsByMember[source.index] {

@@ -49,7 +49,7 @@ func runPlanner(t require.TestingT, m *Map) (balanced *Map, moveCount int) {
 			return m, moveCount
 		}
 		movesByNode := map[model.NodeID]int{}
-		maxMoveCount := testMaxMoves * max(slices.Max(slices.Collect(maps.Values(m.CountReplicas())))/replicasPerMove, 1)
+		maxMoveCount := testMaxMoves * computeMoveFactor(slices.Max(slices.Collect(maps.Values(m.CountReplicas()))), len(m.Nodes), len(m.Shards))
 		for _, shard := range changed {
 			moveCount += len(shard.Joining)
 			live := slices.DeleteFunc(slices.Clone(shard.ListHolders()), func(id model.NodeID) bool {
@@ -247,4 +247,12 @@ func TestPlanMoves_movesThatCopyNothingHoldNoSlots(t *testing.T) {
 	require.True(t, slices.ContainsFunc(PlanMoves(updateNodes(m, receiver), 1, nil), func(shard Shard) bool {
 		return !shard.HasHolder(receiver.ID)
 	}))
+}
+
+func TestComputeMoveFactor_growsOnlyWithReplicasOrSurplus(t *testing.T) {
+	require.Equal(t, 32, computeMoveFactor(8192, 3, 8192))
+	require.Equal(t, 32, computeMoveFactor(600, 1000, 8192))
+	require.Equal(t, 1, computeMoveFactor(430, 60, 8192))
+	require.Equal(t, 1, computeMoveFactor(26, 1000, 8192))
+	require.Equal(t, 1, computeMoveFactor(192, 100, 192))
 }
