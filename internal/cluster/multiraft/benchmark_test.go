@@ -2,11 +2,13 @@ package multiraft
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
@@ -86,4 +88,31 @@ func BenchmarkRestart(b *testing.B) {
 		c.startNode(1)
 		c.waitForLeaders()
 	}
+}
+
+// BenchmarkManyGroups saturates the executors of three nodes, given enough CPUs and a TMPDIR in memory.
+func BenchmarkManyGroups(b *testing.B) {
+	const shardCount, callerCount, pushBytes = 4096, 2048, 1400
+	c := startCluster(b, 3, 0, DefaultCheckpointBytes)
+	var bootstraps sync.WaitGroup
+	for index := range model.ShardID(shardCount) {
+		for _, host := range c.hosts {
+			bootstraps.Go(func() { assert.NoError(b, host.Bootstrap(index+1, c.networks.Replicas)) })
+		}
+	}
+	bootstraps.Wait()
+	leaders := make([]*Group, shardCount)
+	for index, position := range rand.Perm(shardCount) {
+		leaders[position], _ = c.waitForLeader(model.ShardID(index + 1))
+	}
+	b.Run("proposals", func(b *testing.B) {
+		startMicroseconds := getCPUMicroseconds(b)
+		runOperations(b, leaders, callerCount, b.N, func(leader *Group) error {
+			term, _ := leader.GetLeaderTerm()
+			_, err := leader.Propose(term, benchmarkEntry[:pushBytes])
+			return err
+		})
+		b.ReportMetric((getCPUMicroseconds(b)-startMicroseconds)/float64(b.N), "cpu-µs/op")
+		b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "proposals/s")
+	})
 }
