@@ -116,7 +116,7 @@ func (a *application) StartApply(entries []core.CommittedEntry) {
 			}
 			entry.Proposal.Complete(result, nil)
 		}
-		a.host.executor.submit(func() { a.replica.ReportApplied(entries[len(entries)-1].Index) })
+		a.host.executor.submitQueueable(func() { a.replica.ReportApplied(entries[len(entries)-1].Index) })
 	})
 }
 

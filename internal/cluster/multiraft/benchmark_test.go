@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
@@ -93,14 +92,7 @@ func BenchmarkRestart(b *testing.B) {
 // BenchmarkManyGroups saturates the executors of three nodes, given enough CPUs and a TMPDIR in memory.
 func BenchmarkManyGroups(b *testing.B) {
 	const shardCount, callerCount, pushBytes = 4096, 2048, 1400
-	c := startCluster(b, 3, 0, DefaultCheckpointBytes)
-	var bootstraps sync.WaitGroup
-	for index := range model.ShardID(shardCount) {
-		for _, host := range c.hosts {
-			bootstraps.Go(func() { assert.NoError(b, host.Bootstrap(index+1, c.networks.Replicas)) })
-		}
-	}
-	bootstraps.Wait()
+	c := startCluster(b, 3, shardCount, DefaultCheckpointBytes)
 	leaders := make([]*Group, shardCount)
 	for index, position := range rand.Perm(shardCount) {
 		leaders[position], _ = c.waitForLeader(model.ShardID(index + 1))

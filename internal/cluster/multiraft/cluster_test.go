@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/cluster/transport/transporttest"
@@ -90,11 +91,13 @@ func startCluster(t testing.TB, nodeCount model.NodeID, shardCount model.ShardID
 	for _, node := range c.networks.Replicas {
 		c.startNode(node)
 	}
+	var bootstraps errgroup.Group
 	for index := range shardCount {
 		for _, host := range c.hosts {
-			require.NoError(t, host.Bootstrap(index+1, c.networks.Replicas))
+			bootstraps.Go(func() error { return host.Bootstrap(index+1, c.networks.Replicas) })
 		}
 	}
+	require.NoError(t, bootstraps.Wait())
 	return c
 }
 
@@ -121,7 +124,7 @@ func (c *testCluster) newConfig(network *transport.Network) Config {
 	if c.directories[node] == "" {
 		c.directories[node] = createLogDirectory(c.t)
 	}
-	return Config{Directory: c.directories[node], Network: network, CheckpointBytes: c.checkpointBytes,
+	return Config{Directory: c.directories[node], Network: network, CheckpointBytes: c.checkpointBytes, CPUCount: minLaneCPUCount,
 		OpenStateMachine: func(_ *Host, shard model.ShardID) (StateMachine, error) {
 			key := replicaKey{node, shard}
 			return &checksumMachine{c, key, c.loadCheckpoint(key)}, nil

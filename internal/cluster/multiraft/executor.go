@@ -15,27 +15,41 @@ const maxQueuedTasks = 8192
 // It has no goroutine of its own. A submitter that finds it idle runs the batch itself, which
 // saves a goroutine switch per message; the others leave their tasks and never block.
 type executor struct {
-	flush func()
+	// prepare precedes each task.
+	prepare func(isQueueable bool)
+	flush   func()
 
 	mutex         sync.Mutex
-	queued, spare []func()
+	queued, spare []task
 	isRunning     bool
 }
 
-// submit runs task now or soon.
-func (e *executor) submit(task func()) {
-	e.mutex.Lock()
-	e.enqueueAndUnlock(task)
+type task struct {
+	run func()
+	// isQueueable is set if run makes only the calls that may follow core.Node.BeginQueueing.
+	isQueueable bool
 }
 
-// trySubmit is like submit, but drops task and returns false if the queue is full.
-func (e *executor) trySubmit(task func()) bool {
+// submit calls run now or soon.
+func (e *executor) submit(run func()) {
+	e.mutex.Lock()
+	e.enqueueAndUnlock(task{run, false})
+}
+
+// submitQueueable is submit for a task with isQueueable.
+func (e *executor) submitQueueable(run func()) {
+	e.mutex.Lock()
+	e.enqueueAndUnlock(task{run, true})
+}
+
+// trySubmit is like submitQueueable, but drops run and returns false if the queue is full.
+func (e *executor) trySubmit(run func()) bool {
 	e.mutex.Lock()
 	if len(e.queued) >= maxQueuedTasks {
 		e.mutex.Unlock()
 		return false
 	}
-	e.enqueueAndUnlock(task)
+	e.enqueueAndUnlock(task{run, true})
 	return true
 }
 
@@ -50,8 +64,8 @@ func (e *executor) submitAndWait(task func()) {
 	done.Wait()
 }
 
-func (e *executor) enqueueAndUnlock(task func()) {
-	e.queued = append(e.queued, task)
+func (e *executor) enqueueAndUnlock(added task) {
+	e.queued = append(e.queued, added)
 	if e.isRunning {
 		e.mutex.Unlock()
 		return
@@ -63,18 +77,19 @@ func (e *executor) enqueueAndUnlock(task func()) {
 	}
 }
 
-func (e *executor) drainQueue(batch []func()) {
+func (e *executor) drainQueue(batch []task) {
 	for len(batch) > 0 {
 		batch = e.runBatch(batch)
 	}
 }
 
 // runBatch runs batch and returns the next one. If that is empty, the executor is idle.
-func (e *executor) runBatch(batch []func()) []func() {
+func (e *executor) runBatch(batch []task) []task {
 	// The goroutine may be that of a request, which would recover and leave Raft state half updated.
 	defer panics.ExitOnPanic()
-	for _, task := range batch {
-		task()
+	for _, next := range batch {
+		e.prepare(next.isQueueable)
+		next.run()
 	}
 	e.flush()
 	clear(batch)
@@ -83,7 +98,7 @@ func (e *executor) runBatch(batch []func()) []func() {
 	return e.takeBatchAndUnlock()
 }
 
-func (e *executor) takeBatchAndUnlock() (batch []func()) {
+func (e *executor) takeBatchAndUnlock() (batch []task) {
 	if e.isRunning = len(e.queued) > 0; e.isRunning {
 		batch, e.queued, e.spare = e.queued, e.spare, nil
 	}

@@ -15,7 +15,7 @@ func TestExecutor_panicEndsProcessOnGoroutineOfRequest(t *testing.T) {
 	const childVariable = "GITFLEET_TEST_EXECUTOR_PANIC"
 	if os.Getenv(childVariable) != "" {
 		_ = panics.CatchPanic(status.Internal, func() error {
-			new(executor).submit(func() { panic("injected") })
+			(&executor{prepare: func(bool) {}}).submit(func() { panic("injected") })
 			return nil
 		})
 		return

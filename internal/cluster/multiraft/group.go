@@ -46,7 +46,7 @@ func (g *Group) Propose(term uint64, data []byte) (any, error) {
 	}
 	g.host.requestCounts.add(g.shard)
 	done := proposalFutures.Get().(future[any])
-	g.host.executor.submit(func() { g.replica.Propose(term, data, done) })
+	g.host.executor.submitQueueable(func() { g.replica.Propose(term, data, done) })
 	result := <-done
 	proposalFutures.Put(done)
 	return result.value, result.err
@@ -75,7 +75,7 @@ func (g *Group) ConfirmWithTermReport(ctx context.Context, termReport model.Term
 	}
 	defer timeline.RecordStage(ctx, "confirm", time.Now())
 	done := readFutures.Get().(future[uint64])
-	g.host.executor.submit(func() { g.replica.ConfirmWithTermReport(termReport, done) })
+	g.host.executor.submitQueueable(func() { g.replica.ConfirmWithTermReport(termReport, done) })
 	select {
 	case result := <-done:
 		readFutures.Put(done)

@@ -25,6 +25,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/idlepool"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/support/wait"
 )
 
@@ -61,6 +62,8 @@ type Config struct {
 	// MinResignationTimeout extends the time after which a leader with a silent quorum or a stalled log steps down.
 	// Nodes use 0. Tests set it so that a starved goroutine or a slow disk does not end a term.
 	MinResignationTimeout time.Duration
+	// CPUCount decides whether the executor uses several goroutines. The default is that of the process.
+	CPUCount int
 }
 
 // Host runs the Raft groups of one node. It is safe for concurrent use.
@@ -116,11 +119,15 @@ func Open(config Config) (*Host, error) {
 	h := &Host{config: config, log: log, storedShards: replay.ListShards(),
 		environment: newEnvironment(config), syncSignal: wait.NewSignal(), releaseSignal: wait.NewSignal()}
 	_, endOffset := log.GetRange()
-	h.node = core.NewNode(core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
+	coreConfig := core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,
 		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes, BusyEntryCount: busyEntryCount,
-		MinResignationTicks: uint64(config.MinResignationTimeout / core.TickInterval)})
-	h.executor.flush = h.flushNode
+		MinResignationTicks: uint64(config.MinResignationTimeout / core.TickInterval), RunLanes: runLanes}
+	if cmp.Or(config.CPUCount, threads.GetLimit()) >= minLaneCPUCount {
+		coreConfig.LaneCount = maxLaneCount
+	}
+	h.node = core.NewNode(coreConfig)
+	h.executor.prepare, h.executor.flush = h.prepareTask, h.flushNode
 	h.applicationPool = idlepool.New((*application).runTasks)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	config.Network.OnMessage(h.receiveBatch)

@@ -23,13 +23,21 @@ const (
 	backlogSyncInterval = 8 * time.Millisecond
 )
 
+func (h *Host) prepareTask(isQueueable bool) {
+	if isQueueable {
+		h.node.BeginQueueing()
+	} else {
+		h.node.RunQueuedTasks()
+	}
+}
+
 func (h *Host) flushNode() {
 	h.node.Flush()
 	if offset := h.node.GetRequiredOffset(); offset != h.requestedOffset {
 		h.requestedOffset = offset
 		h.syncSignal.Notify()
 	}
-	if h.node.HasHeldAppends() && !h.hasHoldTimer {
+	if !h.hasHoldTimer && h.node.HasHeldAppends() {
 		h.hasHoldTimer = true
 		time.AfterFunc(core.HoldInterval, h.releaseOverdueAppends)
 	}
@@ -101,6 +109,7 @@ func (h *Host) runSyncLoop() {
 			}
 			h.executor.submitAndWait(func() {
 				groupCount = h.node.CountSyncingGroups()
+				h.node.BeginQueueing()
 				h.node.ReportSynced(offset)
 			})
 		}

@@ -53,7 +53,7 @@ func (s *simulation) sendBatch(l link, batch []byte) {
 	// The batch goes to whichever process runs on arrival, even if its sender has been replaced.
 	s.schedule(delay, func() {
 		if p := l.to.process; p != nil && (relay == nil || relay.node.process == relay) {
-			p.runTask(func() { p.receiveBatch(l.from.id, batch) })
+			p.runQueueableTask(func() { p.receiveBatch(l.from.id, batch) })
 		}
 	})
 }

@@ -63,10 +63,12 @@ func (s *simulation) startProcess(n *node) {
 	if n.process = p; s.Bug == TrustStaleDisk {
 		p.forgeReports()
 	}
-	p.core = core.NewNode(core.Config{Self: n.id, Seed: s.random.Uint64(), Environment: p, Logger: p.newLogger(),
+	config := core.Config{Self: n.id, Seed: s.random.Uint64(), Environment: p, Logger: p.newLogger(),
 		Log: n.disk, Replay: replay, EndOffset: n.disk.endOffset,
 		CheckpointBytes: drawElement[uint64](s, 1<<10, 8<<10, 1<<20), MaxMessageBytes: drawElement[uint64](s, 256, 4<<10, 256<<10),
-		BusyEntryCount: 1})
+		BusyEntryCount: 1}
+	config.LaneCount, config.RunLanes = int(config.Seed%3), p.runLanes
+	p.core = core.NewNode(config)
 	p.runTask(func() {
 		for _, shard := range replay.ListShards() {
 			p.openReplica(shard, nil)
@@ -91,10 +93,18 @@ func (p *process) newLogger() *slog.Logger {
 
 // runTask runs task and flushes the core. A paused process runs it later, an ended one never.
 func (p *process) runTask(task func()) {
+	p.runQueueableTask(func() {
+		p.core.RunQueuedTasks()
+		task()
+	})
+}
+
+// runQueueableTask is runTask for the calls that may follow core.Node.BeginQueueing.
+func (p *process) runQueueableTask(task func()) {
 	switch {
 	case p.node.process != p:
 	case p.now < p.pausedUntil:
-		p.scheduleTask(p.pausedUntil-p.now, task)
+		p.schedule(p.pausedUntil-p.now, func() { p.runQueueableTask(task) })
 	default:
 		// Leaving the flush to a later task lets the core see several inputs in one batch.
 		if task(); p.drawFault(0.2) {
@@ -104,6 +114,14 @@ func (p *process) runTask(task func()) {
 		p.core.Flush()
 		p.startSync()
 		p.startHoldTimer()
+	}
+}
+
+// runLanes runs them in reverse, so that their records are not in the order in which their output is merged.
+func (p *process) runLanes(laneCount, _ int, runLane func(index int)) {
+	for index := laneCount - 1; index >= 0; index-- {
+		p.counters["lane"]++
+		runLane(index)
 	}
 }
 
@@ -133,6 +151,7 @@ func (p *process) startSync() {
 	offset := disk.endOffset
 	p.scheduleTask(max(p.drawDelay(p.node.meanSyncLatency), p.node.diskFailsUntil-p.now), func() {
 		if p.isSyncing, disk.syncedOffset = false, offset; p.Bug != AcknowledgeBeforeSync {
+			p.core.BeginQueueing()
 			p.core.ReportSynced(offset)
 		}
 	})
@@ -150,6 +169,7 @@ func (p *process) startHoldTimer() {
 }
 
 func (p *process) receiveBatch(from model.NodeID, batch []byte) {
+	p.core.BeginQueueing()
 	if err := p.core.Receive(from, batch); err != nil {
 		reportViolation("%v cannot decode a batch from %v: %v", p.node, p.nodesByID[from], err)
 	}

@@ -105,6 +105,7 @@ func (r *replica) StartApply(entries []core.CommittedEntry) {
 				entry.Proposal.Complete(outcome, nil)
 			}
 		}
+		r.core.BeginQueueing()
 		r.raft.ReportApplied(r.catalog.GetAppliedIndex())
 	})
 }

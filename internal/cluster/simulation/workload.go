@@ -94,6 +94,7 @@ func (s *simulation) readShard(shard model.ShardID, read func(*replica)) {
 		})
 	}
 	s.callLeader(shard, func(r *replica) {
+		r.core.BeginQueueing()
 		r.raft.ConfirmWithTermReport(expected, callback[uint64](func(_ uint64, err error) {
 			if err == nil {
 				leader = r
@@ -105,6 +106,7 @@ func (s *simulation) readShard(shard model.ShardID, read func(*replica)) {
 
 // proposeCommand calls onSuccess if the command is applied without an error and r learns of it.
 func (r *replica) proposeCommand(command *catalog.Command, onSuccess func(catalog.Outcome)) {
+	r.core.BeginQueueing()
 	r.raft.Propose(r.servingTerm, command.Encode(), callback[any](func(result any, err error) {
 		outcome, _ := result.(catalog.Outcome)
 		isApplied := err == nil && outcome.Err == nil

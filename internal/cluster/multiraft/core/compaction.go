@@ -19,7 +19,6 @@ const (
 
 // compactionState paces the checkpoints and truncations that bound the shared log.
 type compactionState struct {
-	lastEntryTick uint64
 	// The last paced checkpoint started when the log ended at lastCheckpointOffset.
 	lastCheckpointOffset uint64
 	// peakGroupCount is the highest recent number of groups with unsaved entries, which was last seen at peakTick.
@@ -85,7 +84,7 @@ func (n *Node) scheduleCheckpoints() {
 	}
 }
 
-func (n *Node) isIdle() bool { return n.now-n.compaction.lastEntryTick >= idleTicks }
+func (n *Node) isIdle() bool { return n.now-n.lastEntryTick >= idleTicks }
 
 // getRetainedOffset returns the first offset that the replica or one of its followers needs.
 func (r *Replica) getRetainedOffset() uint64 {

@@ -77,6 +77,11 @@ type Config struct {
 	BusyEntryCount int
 	// MinResignationTicks extends quorumTimeoutTicks and stallTimeoutTicks.
 	MinResignationTicks uint64
+	// LaneCount, unless it is 0, divides the replicas for RunLanes; see lane.go.
+	LaneCount int
+	// RunLanes calls runLane once for each index below laneCount, in any order or concurrently. Those lanes
+	// have taskCount tasks together. They call Log, and their replicas' Application, Proposal and Read.
+	RunLanes func(laneCount, taskCount int, runLane func(index int))
 }
 
 // Log is the log that all groups of a node share; see wal.Log. The driver syncs it in the

@@ -74,7 +74,7 @@ func (r *Replica) sendOrHold(message *raftpb.Message) {
 		}
 		r.releaseHeldAppends()
 	}
-	r.node.sendRaftMessage(r.shard, message)
+	r.sendRaftMessage(message)
 }
 
 func (r *Replica) canHold(message *raftpb.Message) bool {
@@ -91,8 +91,8 @@ func (r *Replica) canHold(message *raftpb.Message) bool {
 
 func (r *Replica) holdAppend(message *raftpb.Message) {
 	d := &r.leadership.deferral
-	if len(d.heldAppends) == 0 {
-		r.node.holdingReplicas = append(r.node.holdingReplicas, r)
+	if output := r.getOutput(); !r.isHolding {
+		r.isHolding, output.holdingReplicas = true, append(output.holdingReplicas, r)
 	}
 	d.heldAppends = append(d.heldAppends, heldAppend{message, r.node.holdInterval})
 	d.remainingCount--
@@ -123,23 +123,30 @@ func (r *Replica) stopDeferral() {
 func (r *Replica) sendHeldAppends(count int) {
 	d := &r.leadership.deferral
 	for _, held := range d.heldAppends[:count] {
-		r.node.sendRaftMessage(r.shard, held.message)
+		r.sendRaftMessage(held.message)
 	}
 	d.heldAppends = slices.Delete(d.heldAppends, 0, count)
-	if count > 0 && len(d.heldAppends) == 0 {
-		r.node.holdingReplicas = slices.DeleteFunc(r.node.holdingReplicas, func(other *Replica) bool { return other == r })
-	}
 }
 
 // HasHeldAppends reports whether the driver has to call ReleaseOverdueAppends.
-func (n *Node) HasHeldAppends() bool { return len(n.holdingReplicas) > 0 }
+func (n *Node) HasHeldAppends() bool {
+	n.holdingReplicas = slices.DeleteFunc(n.holdingReplicas, func(r *Replica) bool {
+		r.isHolding = r.hasHeldAppends()
+		return !r.isHolding
+	})
+	return len(n.holdingReplicas) > 0
+}
+
+func (r *Replica) hasHeldAppends() bool {
+	return r.leadership != nil && len(r.leadership.deferral.heldAppends) > 0
+}
 
 // ReleaseOverdueAppends sends the appends that were already held at its previous call. Their entries are
 // waiting for a slow disk or peer, which the deferred follower can replace in the quorum.
 func (n *Node) ReleaseOverdueAppends() {
 	n.advanceReplicas()
-	for _, r := range slices.Backward(n.holdingReplicas) { // stopDeferral removes r.
-		if r.leadership.deferral.heldAppends[0].interval != n.holdInterval {
+	for _, r := range n.holdingReplicas {
+		if r.hasHeldAppends() && r.leadership.deferral.heldAppends[0].interval != n.holdInterval {
 			r.stopDeferral()
 		}
 	}

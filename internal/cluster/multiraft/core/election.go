@@ -111,6 +111,7 @@ func (r *Replica) observeRole() {
 }
 
 func (r *Replica) setLeader(leader model.NodeID) {
+	r.node.forbidLanes()
 	r.leader = leader
 	if leader != r.node.config.Self && r.leadership != nil {
 		r.endLeadership()

@@ -26,7 +26,7 @@ func (n *Node) startDueErasure() {
 	switch {
 	case erasure.requestedOffset != 0 && erasure.requestedOffset <= n.log.syncedOffset && n.now >= erasure.nextRequestTick:
 		*erasure = erasureState{checkpointOffset: n.log.endOffset, nextRequestTick: n.now + minErasureTicks}
-	case n.now-erasure.lastTick < maxErasureTicks || n.compaction.lastEntryTick < erasure.lastTick:
+	case n.now-erasure.lastTick < maxErasureTicks || n.lastEntryTick < erasure.lastTick:
 		return
 	}
 	erasure.lastTick = n.now

@@ -137,6 +137,7 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 	if err != nil {
 		panic(fmt.Sprintf("membership entry %d of shard %d: %v", entry.GetIndex(), r.shard, err))
 	}
+	r.node.forbidLanes()
 	r.raft.ApplyConfChange(change)
 	r.markStepped()
 	r.dispatched.Voters, r.dispatched.Learners = result.voters, result.learners

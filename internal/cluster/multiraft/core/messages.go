@@ -8,7 +8,7 @@ import (
 
 // A message starts with its kind and shard. The comments list the fields that follow.
 const (
-	// messageRaft: see sendRaftMessage.
+	// messageRaft: see appendRaftMessage.
 	messageRaft = iota + 1
 	// messageHeartbeat: whether the sender expects heartbeats, whether it can lead. It follows all
 	// claims and supports that the sender's awake replicas have for the receiver, in the same batch. Its shard field
@@ -35,17 +35,19 @@ const (
 func (n *Node) dispatchMessage(from *peer, d *decoder) {
 	kind, shardField := d.readInteger(), d.readInteger()
 	shard := model.ShardID(shardField)
+	if kind == messageRaft {
+		n.dispatchRaftMessage(from, shard, d)
+		return
+	}
+	n.drainLane(shard)
 	r := n.replicasByShard[shard]
-	if r != nil && kind != messageRaft {
+	if r != nil {
 		r.processReady()
 	}
 	isDeliverable := func() bool { return d.err == nil && r != nil && r.acceptTraffic(from.id) }
 	switch kind {
-	case messageRaft:
-		if message := d.readRaftMessage(from.id, n.config.Self); isDeliverable() && r.acceptEpoch(from.id, message.GetTerm()) {
-			r.handleRaftMessage(message)
-		}
 	case messageHeartbeat:
+		n.drainLanes()
 		n.handleHeartbeat(from, shardField, d.readBool(), d.readBool())
 	case messageClaim:
 		if term, commit := d.readInteger(), d.readInteger(); isDeliverable() && r.acceptEpoch(from.id, term) {
@@ -89,20 +91,45 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 	}
 }
 
-// sendRaftMessage encodes the fields that peers exchange. Entry indexes follow from m.Index.
-func (n *Node) sendRaftMessage(shard model.ShardID, m *raftpb.Message) {
-	p := n.getPeer(model.NodeID(m.GetTo()))
-	isUrgent := p.isUrgent || !isDeferred(m)
-	n.addMessage(p.id, messageRaft, shard, uint64(m.GetType()), m.GetTerm(),
-		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), encodeBool(m.GetReject()))
-	p.isUrgent = isUrgent
-	p.batch = appendIntegers(appendBytes(p.batch, m.Context), uint64(len(m.Entries)))
-	for _, entry := range m.Entries {
-		p.batch = appendBytes(appendIntegers(p.batch, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
+func (n *Node) dispatchRaftMessage(from *peer, shard model.ShardID, d *decoder) {
+	switch message := d.readRaftMessage(from.id, n.config.Self); {
+	case d.err != nil:
+	case n.isQueueing:
+		n.queueTask(laneTask{shard: shard, message: message})
+	case n.replicasByShard[shard] != nil:
+		n.replicasByShard[shard].receiveRaftMessage(message)
 	}
+}
+
+func (n *Node) sendRaftMessage(shard model.ShardID, m *raftpb.Message) {
+	p := n.openBatchForRaft(model.NodeID(m.GetTo()), isDeferred(m))
+	p.batch = appendRaftMessage(p.batch, shard, m)
+	n.sendFullBatch(p)
+}
+
+func (n *Node) openBatchForRaft(to model.NodeID, isDeferred bool) *peer {
+	p := n.getPeer(to)
+	isUrgent := p.isUrgent || !isDeferred
+	n.openBatch(p)
+	p.isUrgent = isUrgent
+	return p
+}
+
+func (n *Node) sendFullBatch(p *peer) {
 	if uint64(len(p.batch)) >= n.config.MaxMessageBytes {
 		n.sendBatch(p)
 	}
+}
+
+// appendRaftMessage encodes the fields that peers exchange. Entry indexes follow from m.Index.
+func appendRaftMessage(buffer []byte, shard model.ShardID, m *raftpb.Message) []byte {
+	buffer = appendIntegers(buffer, messageRaft, uint64(shard), uint64(m.GetType()), m.GetTerm(),
+		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), encodeBool(m.GetReject()))
+	buffer = appendIntegers(appendBytes(buffer, m.Context), uint64(len(m.Entries)))
+	for _, entry := range m.Entries {
+		buffer = appendBytes(appendIntegers(buffer, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
+	}
+	return buffer
 }
 
 func (d *decoder) readRaftMessage(from, to model.NodeID) *raftpb.Message {

@@ -14,7 +14,7 @@ type Node struct {
 	random      *rand.Rand
 	bootID      uint64
 	termVersion atomic.Uint64
-	log         sharedLog
+	output
 	// now counts ticks. It starts high enough that tick 0 is beyond every timeout.
 	now uint64
 
@@ -32,14 +32,14 @@ type Node struct {
 	// changedReplicas and addressedPeers have work for Flush.
 	changedReplicas []*Replica
 	addressedPeers  []*peer
-	// syncingReplicas have responses that wait for ReportSynced.
-	syncingReplicas []*Replica
-	// holdingReplicas have held appends. holdInterval counts the calls of ReleaseOverdueAppends.
-	holdingReplicas []*Replica
-	holdInterval    uint64
+	// pendingLanes are those of lanes that have tasks.
+	lanes                      []lane
+	pendingLanes               []*lane
+	isQueueing, isRunningLanes bool
+	// holdInterval counts the calls of ReleaseOverdueAppends.
+	holdInterval uint64
 	// isBusy is set if tickEntryCount reached Config.BusyEntryCount in the last tick.
-	tickEntryCount int
-	isBusy         bool
+	isBusy bool
 
 	// tickDemotionCount demotions have been proposed in the current tick.
 	tickDemotionCount int
@@ -64,15 +64,16 @@ func NewNode(config Config) *Node {
 	n := &Node{
 		config:          config,
 		random:          rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
-		log:             sharedLog{Log: config.Log, endOffset: config.EndOffset, syncedOffset: config.EndOffset},
+		output:          output{log: sharedLog{Log: config.Log, endOffset: config.EndOffset, syncedOffset: config.EndOffset}},
 		now:             retentionTicks,
 		replicasByShard: map[model.ShardID]*Replica{},
 		peersByID:       map[model.NodeID]*peer{},
 		tombstones:      config.Replay.tombstones,
+		lanes:           make([]lane, config.LaneCount),
 	}
 	n.bootID = n.random.Uint64() | 1
 	n.termVersion.Store(n.bootID)
-	n.lastSyncTick, n.compaction.lastEntryTick = n.now, n.now
+	n.lastSyncTick, n.lastEntryTick = n.now, n.now
 	return n
 }
 
@@ -166,6 +167,7 @@ func (n *Node) Flush() {
 }
 
 func (n *Node) advanceReplicas() {
+	n.RunQueuedTasks()
 	// Appends go first, so that reads can choose followers whose nodes get a batch anyway.
 	for _, r := range n.changedReplicas {
 		r.processReady()
@@ -198,11 +200,17 @@ func (n *Node) GetEndOffset() uint64 { return n.log.endOffset }
 
 // ReportSynced tells the node that the log is durable up to offset.
 func (n *Node) ReportSynced(offset uint64) {
+	n.drainLanes()
 	n.log.syncedOffset, n.lastSyncTick = offset, n.now
-	n.syncingReplicas = slices.DeleteFunc(n.syncingReplicas, func(r *Replica) bool {
-		r.releaseResponses()
-		return len(r.heldResponses) == 0
-	})
+	waiting := n.syncingReplicas
+	n.syncingReplicas = waiting[:0] // Each of waiting adds at most itself.
+	for _, r := range waiting {
+		if n.isQueueing {
+			r.queueCall(r.releaseResponses)
+		} else {
+			r.releaseResponses()
+		}
+	}
 }
 
 // StartLeadershipTransfer makes the node transfer its leaderships and decline new ones.

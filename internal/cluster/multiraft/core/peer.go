@@ -54,6 +54,7 @@ type peer struct {
 }
 
 func (n *Node) getPeer(id model.NodeID) *peer {
+	n.forbidLanes()
 	p := n.peersByID[id]
 	if p == nil {
 		p = &peer{id: id}
@@ -119,6 +120,7 @@ func (n *Node) Receive(from model.NodeID, batch []byte) error {
 
 func (n *Node) acceptBatch(p *peer, sender, receiver session, sequence uint64) bool {
 	if sender.bootID != p.remote.bootID {
+		n.drainLanes()
 		// Messages for the previous process must not share a header with those for this one.
 		n.sendBatch(p)
 		if p.remote.bootID != 0 {

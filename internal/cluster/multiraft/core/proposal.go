@@ -29,7 +29,9 @@ func (r *Replica) newClosedError() error {
 // with NotLeader or Overloaded if nothing was appended, and with OutcomeUnknown if the leadership
 // ends before the entry is committed. Otherwise the Application completes it.
 func (r *Replica) Propose(term uint64, data []byte, proposal Proposal) {
-	if err := r.proposeEntry(term, &raftpb.Entry{Data: data}, proposal); err != nil {
+	if r.node.isQueueing {
+		r.queueCall(func() { r.Propose(term, data, proposal) })
+	} else if err := r.proposeEntry(term, &raftpb.Entry{Data: data}, proposal); err != nil {
 		proposal.Complete(nil, err)
 	}
 }
@@ -44,7 +46,7 @@ func (r *Replica) proposeEntry(term uint64, entry *raftpb.Entry, proposal Propos
 		return NewNotLeaderError(r.shard, r.leader)
 	case r.leadership.transferee != 0:
 		return NewNotLeaderError(r.shard, r.leadership.transferee)
-	case r.node.log.isBacklogged():
+	case r.log.shared.isBacklogged():
 		return status.Errorf(status.Overloaded, "more than %d bytes of the log are waiting for the disk", maxUnsyncedBytes)
 	}
 	message := newRaftMessage(raftpb.MsgProp, r.leader, r.leader, 0)

@@ -86,6 +86,10 @@ func (r *Replica) FindReadIndex(termReport model.TermReport) (index uint64, isCo
 // ConfirmWithTermReport is ConfirmLeadership for a read that began before termReport was taken.
 // It needs no round if the reporting replica and this one are a quorum.
 func (r *Replica) ConfirmWithTermReport(termReport model.TermReport, read Read) {
+	if r.node.isQueueing {
+		r.queueCall(func() { r.ConfirmWithTermReport(termReport, read) })
+		return
+	}
 	r.processReady()
 	if index, isConfirmed := r.FindReadIndex(termReport); isConfirmed && r.applied >= index {
 		read.Complete(termReport.Term, nil)

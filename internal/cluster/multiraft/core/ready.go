@@ -18,12 +18,12 @@ type heldResponse struct {
 func (r *Replica) processReady() {
 	for r.isStepped && r.raft != nil && r.raft.HasReady() {
 		ready := r.raft.Ready()
-		if r.log.readError != nil {
-			r.DiscardState(r.log.readError)
+		if err := r.log.readError; err != nil {
+			r.runOutsideLane(func() { r.DiscardState(err) })
 			break
 		}
 		r.isStepped = false
-		previousTerm, requiredOffset, isOutputDeferred := r.log.term, r.node.log.requiredOffset, r.isOutputDeferred
+		previousTerm, requiredOffset, isOutputDeferred := r.log.term, r.log.shared.requiredOffset, r.isOutputDeferred
 		var responses []*raftpb.Message
 		var applyRequest *raftpb.Message
 		for _, message := range ready.Messages {
@@ -39,7 +39,7 @@ func (r *Replica) processReady() {
 		}
 		r.needsEmptyAppends = false
 		if isOutputDeferred {
-			r.node.log.requiredOffset = requiredOffset
+			r.log.shared.requiredOffset = requiredOffset
 		}
 		if applyRequest != nil {
 			r.dispatchEntries(applyRequest)
@@ -70,8 +70,8 @@ func (r *Replica) writeLog(entries []*raftpb.Entry, state *raftpb.HardState) {
 	}
 	for _, entry := range entries {
 		r.log.writeEntry(entry, commit)
-		r.node.compaction.lastEntryTick = r.node.now
-		r.node.tickEntryCount++
+		output := r.getOutput()
+		output.tickEntryCount, output.lastEntryTick = output.tickEntryCount+1, r.node.now
 	}
 	r.log.commit = commit
 	r.publishedCommit.Store(commit)
@@ -81,9 +81,11 @@ func (r *Replica) writeLog(entries []*raftpb.Entry, state *raftpb.HardState) {
 func (r *Replica) sendRequest(message *raftpb.Message) {
 	switch {
 	case message.GetType() == raftpb.MsgSnap:
-		if r.leadership != nil && r.leadership.term == message.GetTerm() {
-			r.offerSnapshot(model.NodeID(message.GetTo()), message.GetSnapshot().GetMetadata().GetIndex())
-		}
+		r.runOutsideLane(func() {
+			if r.leadership != nil && r.leadership.term == message.GetTerm() {
+				r.offerSnapshot(model.NodeID(message.GetTo()), message.GetSnapshot().GetMetadata().GetIndex())
+			}
+		})
 	case message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.needsEmptyAppends:
 		// It carries only the commit index, which the next append or claim delivers.
 	case message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote:
@@ -118,29 +120,37 @@ func (r *Replica) routeResponse(response *raftpb.Message) {
 		return
 	}
 	if !isDeferred(response) {
-		r.node.log.requiredOffset = max(r.node.log.requiredOffset, r.log.writtenOffset)
+		r.log.shared.requiredOffset = max(r.log.shared.requiredOffset, r.log.writtenOffset)
 	}
 	if len(r.heldResponses) == 0 {
-		r.node.syncingReplicas = append(r.node.syncingReplicas, r)
+		r.waitForSync()
 	}
 	if len(r.heldResponses) < 2*maxInflightMessages || response.GetTo() == response.GetFrom() {
 		r.heldResponses = append(r.heldResponses, heldResponse{r.log.writtenOffset, response})
 	}
 }
 
+func (r *Replica) waitForSync() {
+	output := r.getOutput()
+	output.syncingReplicas = append(output.syncingReplicas, r)
+}
+
+// releaseResponses follows the removal of the replica from syncingReplicas.
 func (r *Replica) releaseResponses() {
 	count := 0
-	for ; count < len(r.heldResponses) && r.heldResponses[count].offset <= r.node.log.syncedOffset; count++ {
+	for ; count < len(r.heldResponses) && r.heldResponses[count].offset <= r.log.shared.syncedOffset; count++ {
 		if response := r.heldResponses[count].message; !r.isSuperseded(response, count+1) {
 			r.deliverResponse(response)
 		}
 	}
-	r.heldResponses = slices.Delete(r.heldResponses, 0, count)
+	if r.heldResponses = slices.Delete(r.heldResponses, 0, count); len(r.heldResponses) > 0 {
+		r.waitForSync()
+	}
 }
 
 // isSuperseded reports whether heldResponses[nextIndex] is releasable and acknowledges more.
 func (r *Replica) isSuperseded(response *raftpb.Message, nextIndex int) bool {
-	if nextIndex == len(r.heldResponses) || r.heldResponses[nextIndex].offset > r.node.log.syncedOffset {
+	if nextIndex == len(r.heldResponses) || r.heldResponses[nextIndex].offset > r.log.shared.syncedOffset {
 		return false
 	}
 	next := r.heldResponses[nextIndex].message
@@ -151,7 +161,7 @@ func (r *Replica) isSuperseded(response *raftpb.Message, nextIndex int) bool {
 
 func (r *Replica) deliverResponse(response *raftpb.Message) {
 	if model.NodeID(response.GetTo()) != r.node.config.Self {
-		r.node.sendRaftMessage(r.shard, response)
+		r.sendRaftMessage(response)
 	} else if response.GetType() != raftpb.MsgAppResp || !r.isDepartingAcknowledgment(response) {
 		r.stepRaft(response)
 	}
@@ -177,6 +187,10 @@ func (r *Replica) dispatchEntries(request *raftpb.Message) {
 
 // ReportApplied tells the replica that the application has applied the entries up to index.
 func (r *Replica) ReportApplied(index uint64) {
+	if r.node.isQueueing {
+		r.queueCall(func() { r.ReportApplied(index) })
+		return
+	}
 	if r.processReady(); index > r.dispatched.Index {
 		return // The state was discarded in the meantime.
 	}

@@ -28,6 +28,11 @@ type Replica struct {
 	// isOutputDeferred is set if raft has only received deferred appends since its last output.
 	isOutputDeferred bool
 	heldResponses    []heldResponse
+	// isHolding means membership in holdingReplicas.
+	isHolding bool
+	// hasLaneTask means membership in lane.replicas. lane is set while the replica's tasks run in it.
+	hasLaneTask bool
+	lane        *lane
 
 	// dispatched is the last entry handed to the application, applied the last one it reported.
 	dispatched     Position
@@ -156,7 +161,7 @@ func (r *Replica) restartInTerm(term uint64) {
 }
 
 func (r *Replica) markChanged() {
-	if !r.isChanged {
+	if !r.isChanged && r.lane == nil {
 		r.wake()
 		r.isChanged = true
 		r.node.changedReplicas = append(r.node.changedReplicas, r)
@@ -182,10 +187,16 @@ func (r *Replica) acceptTraffic(from model.NodeID) bool {
 	return r.raft != nil
 }
 
+func (r *Replica) receiveRaftMessage(message *raftpb.Message) {
+	if from := model.NodeID(message.GetFrom()); r.acceptTraffic(from) && r.acceptEpoch(from, message.GetTerm()) {
+		r.handleRaftMessage(message)
+	}
+}
+
 func (r *Replica) handleRaftMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		if len(message.Entries) > 0 && r.node.log.isBacklogged() || r.discardDroppedHistory(message) {
+		if len(message.Entries) > 0 && r.log.shared.isBacklogged() || r.discardDroppedHistory(message) {
 			return
 		}
 	case raftpb.MsgAppResp:

@@ -174,6 +174,7 @@ func (r *Replica) trySleep() bool {
 
 // wake precedes every change of the replica's leader, membership, log or checkpoint.
 func (r *Replica) wake() {
+	r.node.forbidLanes()
 	if !r.sleep.isAsleep {
 		return
 	}
