@@ -27,6 +27,7 @@ func newProxyCommand() *cobra.Command {
 			defer output.FlushUnlessDiskIsFull()
 			slog.SetDefault(log.newLogger("proxy", output))
 			debug.SetMemoryLimit(proxy.MemoryLimitBytes)
+			debug.SetGCPercent(proxy.GarbageCollectionPercent)
 			return proxy.Run(cancelOnSignal(command.Context()), config)
 		},
 	}

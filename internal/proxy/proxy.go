@@ -29,12 +29,16 @@ import (
 
 const (
 	// MemoryLimitBytes is the soft limit of the Go runtime, which leaves 50 MB of 128 for the mapped binary.
-	MemoryLimitBytes     = 64 << 20
-	maxClientConnections = 512
-	maxTransferCount     = 32
-	stallTimeout         = time.Minute
-	idleTimeout          = 16 * time.Minute
-	shutdownTimeout      = time.Minute
+	MemoryLimitBytes = 64 << 20
+	// GarbageCollectionPercent lets a live heap of a few megabytes use more of that.
+	GarbageCollectionPercent = 400
+	maxClientConnections     = 512
+	maxTransferCount         = 32
+	stallTimeout             = time.Minute
+	idleTimeout              = 16 * time.Minute
+	shutdownTimeout          = time.Minute
+	// queueTimeout outlasts a failover, during which every connection may wait.
+	queueTimeout = 10 * time.Second
 	// retryRate is the budget of all requests together, in retries a second.
 	retryRate = 500
 )
@@ -122,7 +126,7 @@ func newProxy(stopping context.Context, config Config) (*proxy, error) {
 func (p *proxy) serveClients(listener net.Listener) {
 	server := httpserver.New(httpserver.Config{
 		Handler: p, StallTimeout: stallTimeout, IdleTimeout: idleTimeout, MaxConnections: maxClientConnections,
-		EvictionResponse: encodeEvictionResponse, EvictionGrace: time.Second,
+		EvictionResponse: encodeEvictionResponse, EvictionGrace: time.Second, QueueTimeout: queueTimeout,
 	})
 	go server.Serve(listener)
 	if p.packs != nil {

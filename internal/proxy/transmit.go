@@ -138,6 +138,9 @@ func (c *call) releaseTransferSlot() {
 }
 
 func sendRequest(stream *tunnel.Stream, head *tunnel.RequestHead, body *spool) error {
+	if body.file == nil && len(body.memory) <= tunnel.MaxDataBytes {
+		return stream.Send(&tunnel.Frame{Request: head, Data: body.memory, IsLast: true})
+	}
 	reader, unsentBytes := body.newReader(), body.getSize()
 	buffer := make([]byte, min(unsentBytes, tunnel.MaxDataBytes))
 	for frame := (tunnel.Frame{Request: head}); !frame.IsLast; frame.Request = nil {

@@ -65,6 +65,9 @@ type Config struct {
 	// EvictionGrace is the time that a connection has for its TLS handshake, and for the head of a request, even if it is
 	// replaced. It counts from the start of that wait, so a connection that has been idle for longer delays no new one.
 	EvictionGrace time.Duration
+	// QueueTimeout, unless it is 0, makes a connection beyond MaxConnections wait until another one ends or has been
+	// idle for EvictionGrace. Once neither has happened for QueueTimeout, none waits.
+	QueueTimeout time.Duration
 	// ConnectionFilter may be nil.
 	ConnectionFilter ConnectionFilter
 }
@@ -83,6 +86,8 @@ type Server struct {
 	isClosing atomic.Bool
 	// removals is notified when connections shrinks.
 	removals wait.Signal
+	// fullSince belongs to waitForRoom, which needs a single acceptor.
+	fullSince time.Time
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -94,6 +99,9 @@ func New(config Config) *Server {
 		config: config, acceptorCount: (threads.GetLimit() + cpusPerAcceptor - 1) / cpusPerAcceptor,
 		goroutines: idlepool.New((*connection).serve), removals: wait.NewSignal(),
 		limiter: connlimit.NewLimiter("client", config.MaxConnections), connections: map[*connection]struct{}{},
+	}
+	if config.QueueTimeout > 0 {
+		s.acceptorCount = 1
 	}
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
 	return s
@@ -114,6 +122,7 @@ func (s *Server) acceptConnections(l *listener) {
 	for s.waitForCapacity() {
 		accepted, err := l.acceptDescriptor()
 		if err == nil {
+			s.waitForRoom()
 			s.startConnection(l, accepted, buffer)
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -23,6 +24,8 @@ const (
 	clientConnectionBytes = 32 << 10
 	maxPeerHandshakes     = 1024
 )
+
+var processStart = time.Now()
 
 var evictionCounters = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "gitfleet_connection_evictions_total", Help: "Connections that did no work and were closed to admit a new one.",
@@ -69,6 +72,8 @@ type Entry struct {
 	evicted chan struct{}
 	element *list.Element
 	state   atomic.Int32
+	// usedAt is when the connection was added or last stopped being busy, as a duration since processStart.
+	usedAt atomic.Int64
 }
 
 const (
@@ -87,6 +92,7 @@ func (l *Limiter) Add(abort func()) *Entry { return l.AddWithEviction(abort, abo
 // calls evict instead of abort, at most once, and stops counting the connection. evict must not block.
 func (l *Limiter) AddWithEviction(abort, evict func()) *Entry {
 	added := &Entry{limiter: l, abort: abort, evict: evict, evicted: make(chan struct{})}
+	added.usedAt.Store(int64(time.Since(processStart)))
 	l.mutex.Lock()
 	var evicted *Entry
 	if l.entries.Len() >= l.limit {
@@ -99,14 +105,34 @@ func (l *Limiter) AddWithEviction(abort, evict func()) *Entry {
 	}
 	l.mutex.Unlock()
 	if evicted != nil {
-		l.evictions.Inc()
-		close(evicted.evicted)
-		evicted.evict()
+		evicted.finishEviction()
 	}
 	if evicted == added {
 		return nil
 	}
 	return added
+}
+
+func (e *Entry) finishEviction() {
+	e.limiter.evictions.Inc()
+	close(e.evicted)
+	e.evict()
+}
+
+// MakeRoom reports whether an Add would evict nothing. For that it evicts a connection that has not been busy for minIdleTime, if necessary.
+func (l *Limiter) MakeRoom(minIdleTime time.Duration) bool {
+	l.mutex.Lock()
+	hasRoom, latestUse := l.entries.Len() < l.limit, int64(time.Since(processStart)-minIdleTime)
+	for element := l.entries.Front(); element != nil && !hasRoom; element = element.Next() {
+		if entry := element.Value.(*Entry); entry.state.Load() != busy && entry.usedAt.Load() <= latestUse {
+			l.entries.Remove(element)
+			l.mutex.Unlock()
+			entry.finishEviction()
+			return true
+		}
+	}
+	l.mutex.Unlock()
+	return hasRoom
 }
 
 func (l *Limiter) removeIdle() *Entry {
@@ -135,6 +161,7 @@ func (e *Entry) SetBusy(isBusy bool) {
 	if e != nil && isBusy {
 		e.state.Store(busy)
 	} else if e != nil {
+		e.usedAt.Store(int64(time.Since(processStart)))
 		e.state.Store(recentlyBusy)
 	}
 }
