@@ -200,3 +200,20 @@ proxy had no direct route. Cells are the medians of 15 alternating commands, in 
 | Proxy | 27, 27, 25 | 29, 27, 26 |
 
 The proxy takes **0.38 to 0.43 times** as long as unconfigured git. Nearly all of that gain is the CA directory that git no longer loads: against the second row it is 0.81 to 0.88 times.
+
+## More clients than connections
+
+In the run at full size, a proxy refused requests while the cluster was slow. At its 512 connections, each new client evicted one that was between two requests of
+a command, or got 503 itself. A node does that on purpose, because its client can go elsewhere. A proxy's client cannot.
+
+| Option | Verdict |
+| --- | --- |
+| More connections | Each can cost 100 kB during a clone, and the proxy has 128 MB |
+| Wait until any connection ends | 511 idle ones would leave one slot for all commands |
+| **Wait in the kernel's backlog until one ends or has been idle for a second** | Chosen. A waiting client costs the proxy nothing. If neither happens for 10 s, as with 512 feeds, it refuses as before |
+
+## The proxy's own CPU
+
+In a profile on a busy machine, system calls were 43% of the proxy. Writing to clients was 20%, which on loopback includes their receiving, closing their connections 9%, accepting them 7% and the
+tunnels 17%. Allocation and collection were 11%. Only the last row was changed: a small request is no longer copied, and the heap may grow to five times its live bytes. Git opens a
+connection for each command, so the rest needs a client that keeps one.
