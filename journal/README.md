@@ -48,6 +48,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Flaky tests](design/flaky-tests.md)
 - [Forced recovery](design/forced-recovery.md)
 - [Updating a fork from its parent](design/fork-updates.md)
+- [Slow forks through proxies](design/forks-through-proxies.md)
 - [Moves beside a full disk](design/full-disks.md)
 - [Garbage collection](design/garbage-collection.md)
 - [Git over HTTP](design/git-over-http.md)
