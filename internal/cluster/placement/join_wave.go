@@ -13,8 +13,8 @@ const (
 	maxJoinPause     = 10 * time.Second
 )
 
-// joinWave is the nodes that have joined in quick succession. They receive replicas for balance only after the last of
-// them, so that the other nodes do not serve joins and moves at once, and no replica moves twice.
+// joinWave is the nodes that have joined since the cluster was balanced. They receive replicas for balance only during a pause of
+// the joins, so that the other nodes do not serve joins and moves at once, and no replica moves twice.
 type joinWave struct {
 	nodes    map[model.NodeID]bool
 	lastJoin time.Time
@@ -25,7 +25,7 @@ func (w *joinWave) isRunning(now time.Time) bool {
 }
 
 func (w *joinWave) addNode(node model.NodeID, now time.Time) {
-	if !w.isRunning(now) {
+	if w.nodes == nil {
 		w.nodes = map[model.NodeID]bool{}
 	}
 	w.nodes[node], w.lastJoin = true, now

@@ -208,6 +208,7 @@ func (s *Service) planMoves(current *plan.Map, term uint64) (*plan.Update, error
 	s.leader.plannedVersion, s.leader.plannedWaiting = current.Version, waiting
 	if current.CountMovingShards() == 0 {
 		s.leader.balancedVersion.Store(current.Version)
+		s.leader.joins = joinWave{}
 	}
 	return nil, nil
 }

@@ -10,7 +10,7 @@ const (
 	// So does one that is more than surplusPerMove above the mean, up to the limit of a node with every shard.
 	// Otherwise a node that empties into a much larger cluster would get slower and slower.
 	surplusPerMove = 16
-	// One of shardsPerClusterMove shards may move at once, and at least the limits of minBusyNodeCount nodes.
+	// One of shardsPerClusterMove shards may move at once, and at least the unmultiplied limits of minBusyNodeCount nodes.
 	shardsPerClusterMove = 32
 	minBusyNodeCount     = 4
 )
@@ -24,7 +24,7 @@ func (p *planner) setMoveLimits(maxMovesPerNode int) {
 		maxReplicaCount = max(maxReplicaCount, m.replicaCount)
 	}
 	p.maxMovesPerNode = maxMovesPerNode * computeMoveFactor(maxReplicaCount, len(p.members), len(p.shards))
-	p.maxClusterMoves = max(len(p.shards)/shardsPerClusterMove, minBusyNodeCount*p.maxMovesPerNode)
+	p.maxClusterMoves = max(len(p.shards)/shardsPerClusterMove, minBusyNodeCount*maxMovesPerNode, p.maxMovesPerNode)
 }
 
 func computeMoveFactor(maxReplicaCount, nodeCount, shardCount int) int {
