@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newMixedCommand(), newFleetCommand(), newSessionCommand(), newOverloadCommand(), newColdCommand(), newHotRepositoryCommand(), newHotBranchCommand(), newLandingCommand(), newBurstCommand(), newGrowthCommand(),
 		newEvaluationCommand(), newSoakCommand(), newBackupCommand(), newPopulateCommand(), newOperationsCommand(), newLargeCommand(), newLargePushesCommand(), newPackSizesCommand(), newPinnedVersionsCommand(), newStorageGrowthCommand(), newNeighboursCommand(), newNeighbourCommand(), newMergeCommand(), newPeerCommand())
 	root.AddCommand(listScaleCommands()...)
+	root.AddCommand(listLFSCommands()...)
 	root.AddCommand(newSampleCommand(), newMachinesCommand(), newSlowNodeCommand())
 	return root
 }

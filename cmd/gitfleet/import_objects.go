@@ -2,52 +2,48 @@ package main
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"strconv"
 	"strings"
+
+	"gitfleet/internal/git/lfs"
 )
 
-// maxLFSPointerBytes is the limit in the Git LFS specification.
-const maxLFSPointerBytes = 1024
-
-var lfsPointerPattern = regexp.MustCompile(`^\s*version https?://(git-lfs\.github\.com/spec/v1|hawser\.github\.com/spec/v1|git-media\.io/v/2)\r?\n(.*\n)*oid sha256:[0-9a-f]{64}\s`)
-
-// checkSourceObjects fails if the history of revisions lacks an object or, unless
-// allowsLFSPointers is set, contains a Git LFS pointer.
-func (s *session) checkSourceObjects(directory string, revisions []string, allowsLFSPointers bool) error {
+// checkSourceObjects fails if the history of revisions lacks an object. Unless allowsLFSPointers is set,
+// that includes its LFS objects, whose pointers it then returns.
+func (s *session) checkSourceObjects(directory string, revisions []string, allowsLFSPointers bool) ([]lfs.Pointer, error) {
 	// With --missing, git does not download the objects that a partial clone lacks.
-	arguments := append([]string{"rev-list", "--objects", "--no-object-names", "--missing=print", fmt.Sprint("--filter=blob:limit=", maxLFSPointerBytes+1)}, revisions...)
+	arguments := append([]string{"rev-list", "--objects", "--no-object-names", "--missing=print", fmt.Sprint("--filter=blob:limit=", lfs.MaxPointerBytes+1)}, revisions...)
 	ids, err := s.runGit(directory, arguments...)
 	if err != nil || ids == "" {
-		return err
+		return nil, err
 	}
 	if _, missing, found := strings.Cut(ids, "?"); found {
 		id, _, _ := strings.Cut(missing, "\n")
-		return fmt.Errorf("the source is a partial clone or is damaged: it lacks %d objects that git push must send, such as %s; import the URL of its origin", strings.Count(ids, "?"), id)
+		return nil, fmt.Errorf("the source is a partial clone or is damaged: it lacks %d objects that git push must send, such as %s; import the URL of its origin", strings.Count(ids, "?"), id)
 	}
-	pointerIDs, err := s.findLFSPointers(directory, ids)
-	if err != nil || len(pointerIDs) == 0 {
-		return err
+	pointers, err := s.findLFSPointers(directory, ids)
+	if err != nil || len(pointers) == 0 {
+		return nil, err
 	}
-	summary := fmt.Sprintf("%d Git LFS pointers, such as the file that `git log --all --raw --find-object=%s` shows", len(pointerIDs), pointerIDs[0])
-	if !allowsLFSPointers {
-		return fmt.Errorf("the source's history contains %s, and their content cannot be imported: "+
-			"convert them with `git lfs migrate export --everything --include='*'`, or pass --allow-lfs-pointers to import only the pointers", summary)
+	if allowsLFSPointers {
+		s.printProgress("Not imported: the content of %d Git LFS pointers.", len(pointers))
+		return nil, nil
 	}
-	s.printProgress("Not imported: the content of %s.", summary)
-	return nil
+	if err := s.fetchLFSObjects(directory, pointers); err != nil {
+		return nil, fmt.Errorf("the source's history contains %d Git LFS pointers: %w; pass --allow-lfs-pointers to import only the pointers", len(pointers), err)
+	}
+	return pointers, nil
 }
 
 // findLFSPointers returns the Git LFS pointers among ids, which has one object id in each line.
-func (s *session) findLFSPointers(directory, ids string) (pointerIDs []string, err error) {
+func (s *session) findLFSPointers(directory, ids string) (pointers []lfs.Pointer, err error) {
 	var blobIDs strings.Builder
 	err = s.readObjects(directory, "--batch-check", ids+"\n", func(id, objectType string, size int, _ *bufio.Reader) error {
 		// The size filter of rev-list keeps a blob that a ref names directly.
-		if objectType == "blob" && size <= maxLFSPointerBytes {
+		if objectType == "blob" && size <= lfs.MaxPointerBytes {
 			blobIDs.WriteString(id + "\n")
 		}
 		return nil
@@ -55,15 +51,15 @@ func (s *session) findLFSPointers(directory, ids string) (pointerIDs []string, e
 	if err != nil {
 		return nil, err
 	}
-	content := make([]byte, maxLFSPointerBytes+len("\n"))
-	err = s.readObjects(directory, "--batch", blobIDs.String(), func(id, _ string, size int, output *bufio.Reader) error {
-		count, err := io.ReadFull(output, content[:size+len("\n")])
-		if bytes.Contains(content[:count], []byte("oid sha256:")) && lfsPointerPattern.Match(content[:count]) {
-			pointerIDs = append(pointerIDs, id)
+	content := make([]byte, lfs.MaxPointerBytes+len("\n"))
+	err = s.readObjects(directory, "--batch", blobIDs.String(), func(_, _ string, size int, output *bufio.Reader) error {
+		_, err := io.ReadFull(output, content[:size+len("\n")])
+		if pointer, isPointer := lfs.ParsePointer(content[:size]); isPointer {
+			pointers = append(pointers, pointer)
 		}
 		return err
 	})
-	return pointerIDs, err
+	return pointers, err
 }
 
 // readObjects runs git cat-file in the given batch mode. visit consumes whatever follows an

@@ -53,6 +53,9 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 	// Each attempt reads the refs again, so git sends nothing after a push whose response was lost.
 	err := s.client.RetryPush(s.ctx, options.Name, func(remote string) error {
 		s.printProgress("Pushing to %s", remote)
+		if err := s.uploadLFSObjects(source, remote, token, options.repositoryID); err != nil {
+			return err
+		}
 		relay.remote = remote
 		return relay.runPush(source.directory, arguments)
 	})

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"gitfleet/api"
+	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/protocol"
 )
 
@@ -25,6 +26,8 @@ type importSource struct {
 	refspecs []string
 	// haves lists commits of the destination, whose history the push omits. Git ignores those that directory lacks.
 	haves []string
+	// lfsPointers lists the LFS objects to upload.
+	lfsPointers []lfs.Pointer
 }
 
 // inspectSource fails if an import of directory would be incomplete.
@@ -80,7 +83,8 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 	if len(skippedNames) > 0 {
 		s.printProgress("Not imported: %d refs that are not branches, tags or notes, such as %s.", len(skippedNames), skippedNames[0])
 	}
-	if err := s.checkSourceObjects(directory, revisions, options.allowsLFSPointers); err != nil {
+	lfsPointers, err := s.checkSourceObjects(directory, revisions, options.allowsLFSPointers)
+	if err != nil {
 		return nil, err
 	}
 	if tip := refs[branchPrefix+branch]; tip != "" {
@@ -88,7 +92,7 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 			return nil, err
 		}
 	}
-	return &importSource{directory: directory, objectFormat: fields[0], defaultBranch: branch, refs: refs, refspecs: refspecs}, nil
+	return &importSource{directory: directory, objectFormat: fields[0], defaultBranch: branch, refs: refs, refspecs: refspecs, lfsPointers: lfsPointers}, nil
 }
 
 // excludeMisleadingRefs removes from refs the names that the server would refuse to create, and returns

@@ -51,7 +51,7 @@ func (m *chainModel) applyOperation() {
 		m.forkRepository(name, input)
 		name = input.Name
 	case choice < 6:
-		m.commitFile(name, []int{inlineBytes, inlineBytes, rowBytes, 12 * rowBytes}[m.random.IntN(4)])
+		m.commitFileAndLFSObject(name, []int{inlineBytes, inlineBytes, rowBytes, 12 * rowBytes}[m.random.IntN(4)])
 	case choice < 9:
 		if source := m.pickName(); source != name {
 			require.NoError(m.t, m.mergeFrom(name, source))
@@ -152,6 +152,7 @@ func TestRestore_randomForkChainsStayIntact(t *testing.T) {
 			m.restartWithoutCaches(func(string) {})
 			for name, refs := range m.refs {
 				m.requireIntact(name, refs)
+				m.requireLFSObjects(name)
 			}
 		})
 	}

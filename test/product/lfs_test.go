@@ -321,3 +321,20 @@ func TestLFS_throughTheProxyAndItsCache(t *testing.T) {
 	_, err = proxy.TryLFSBatch("team/base", "download", testcluster.NewLFSPointer(content))
 	require.ErrorContains(t, err, "429")
 }
+
+func TestLFS_importBringsTheObjectsOfEveryCommit(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 1})
+	old, current, later := []byte("old"), testcluster.GenerateBytes(1, 2<<20), []byte("later")
+	source := testcluster.NewLFSWorkTree(t)
+	source.CommitFile("model.bin", old)
+	source.CommitFile("model.bin", current)
+	source.RunGit("config", "lfs.url", "file://"+t.TempDir())
+	cli := f.newCommandLine()
+	require.True(t, runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/local").RequireLFSObjects)
+	runJSON[api.Repository](cli, "repo", "import", f.Nodes[0].GetRemote("team/local"), "team/remote")
+	f.requireLFSObjects("team/remote", old, current)
+	source.CommitFile("model.bin", later)
+	runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/local")
+	f.requireLFSObjects("team/local", old, current, later)
+	require.False(t, runJSON[api.Repository](cli, "repo", "update", "team/local", "--require-lfs-objects=false").RequireLFSObjects)
+}

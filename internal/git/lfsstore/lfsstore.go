@@ -5,7 +5,6 @@ package lfsstore
 import (
 	"context"
 	"iter"
-	"slices"
 
 	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/object"
@@ -37,8 +36,15 @@ func (o Object) AddTo(set *revwalk.Set) {
 }
 
 // HasEntries reports whether one of packs has a part or a protection.
-func HasEntries(packs []*odb.Pack) bool {
-	return slices.ContainsFunc(packs, func(stored *odb.Pack) bool { return stored.Index.HasLFSEntries() })
+func HasEntries(packs []*odb.Pack) bool { return FindEntriesEnd(packs) > 0 }
+
+// FindEntriesEnd returns the index after the last of packs that has a part or a protection, or 0.
+func FindEntriesEnd(packs []*odb.Pack) int {
+	end := len(packs)
+	for end > 0 && !packs[end-1].Index.HasLFSEntries() {
+		end--
+	}
+	return end
 }
 
 // FindByKey returns the object with the result key of lfs.OID.GetKey. Every pack has all parts of an object or none.

@@ -33,6 +33,9 @@ type sharingGraph struct {
 	random  *rand.Rand
 	objects map[object.ID]*generatedObject
 	byType  map[object.Type][]object.ID
+	// pointerIndexes maps LFS pointers to their objects. It is nil in a history without LFS. time is in seconds.
+	pointerIndexes map[object.ID]int
+	time           uint32
 }
 
 func (g *sharingGraph) addObject(added *generatedObject) object.ID {
@@ -55,6 +58,9 @@ func (g *sharingGraph) pickRecent(objectType object.Type, interval int) (id obje
 func (g *sharingGraph) generateBlob() object.ID {
 	if id, found := g.pickRecent(object.TypeBlob, 4); found {
 		return id
+	}
+	if pointer := g.generatePointer(); pointer != nil {
+		return g.addObject(pointer)
 	}
 	blob := &generatedObject{objectType: object.TypeBlob}
 	if base, found := g.pickRecent(object.TypeBlob, 2); found {
@@ -139,6 +145,7 @@ type collectedRepository struct {
 	// retained has every object that was reachable at markSeq or later.
 	markSeq  uint64
 	retained idSet
+	lfs      lfsState
 }
 
 func (r *collectedRepository) listReachable() idSet {
@@ -252,6 +259,7 @@ func (r *collectedRepository) check(t *testing.T) {
 		}
 	}
 	r.visible = visible
+	r.checkLFSObjects(t, view)
 	for _, id := range r.graph.listReachable(nil, slices.Concat(slices.Collect(maps.Keys(visible)), slices.Collect(maps.Keys(r.retained)))...) {
 		require.True(t, visible[id], "%s %s is missing", r.graph.objects[id].objectType, id)
 	}
@@ -267,6 +275,9 @@ func (r *collectedRepository) check(t *testing.T) {
 	for packIndex, stored := range view.Store.ListPacks()[view.InheritedPackCount:] {
 		for position := range stored.Index.Len() { // A later collection may keep a copy that is not the oldest.
 			location := odb.Location{Pack: view.InheritedPackCount + packIndex, Position: position}
+			if view.Store.GetLFSTag(location) != 0 {
+				continue
+			}
 			content, err := uncached.Read(location)
 			require.NoError(t, err)
 			require.Equal(t, view.Store.GetID(location), gittest.ComputeID(view.Store.GetType(location), content))
@@ -285,12 +296,13 @@ func (r *collectedRepository) moveMark() {
 func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[string]int) {
 	random := r.graph.random
 	request := actorapi.CollectionRequest{
-		IsImmediate: random.IntN(2) == 0, MarkSeq: r.markSeq, PinnedSeqs: r.pinnedSeqs,
+		IsImmediate: random.IntN(2) == 0, MarkSeq: r.markSeq, PinnedSeqs: r.pinnedSeqs, Time: int64(r.graph.time) * 1000,
 		DependentCounts: []int{1, 2}[:min(len(r.state.Lineage.Ancestors), random.IntN(3))],
 	}
 	commitLatePush, commitLateBatchPack := r.preparePush(true), r.prepareBatchPack(counts)
 	collection, pushCount := r.stageCollection(request), random.IntN(5)/2
 	for range pushCount {
+		r.writeLFSObjects(t)
 		// The assertions below accept more if pushCount is above 0, so each iteration must commit a push.
 		if random.IntN(3) > 0 || !r.prepareBatchPack(counts)() {
 			require.Empty(t, r.preparePush(random.IntN(4) == 0)())
@@ -304,6 +316,7 @@ func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[strin
 	r.check(t)
 	if request.IsImmediate && pushCount == 0 {
 		require.Equal(t, r.listReachable(), r.visible)
+		require.Equal(t, r.selectRequiredLFSObjects(), r.lfs.visible)
 	}
 	if isApplied {
 		counts[fmt.Sprint("immediate ", request.IsImmediate)]++
@@ -336,6 +349,7 @@ func (r *collectedRepository) updateFromParent(t *testing.T, counts map[string]i
 			r.refs[name] = source
 			maps.Copy(r.visible, added)
 			maps.Copy(r.retained, added)
+			maps.Copy(r.lfs.visible, r.graph.selectLinked(r.parent.lfs.visible, added))
 			counts["updated from the parent"]++
 		}
 	}
@@ -352,24 +366,28 @@ func (r *collectedRepository) forkRandomly(t *testing.T, counts map[string]int) 
 		r.moveMark()
 	}
 	fork := &collectedRepository{graph: r.graph, parent: r, refs: maps.Clone(r.refs), visible: maps.Clone(r.visible)}
-	if name := fmt.Sprint("refs/heads/", random.IntN(12)); !r.refs[name].IsZero() {
+	if name := fmt.Sprint("refs/heads/", random.IntN(12)); !r.refs[name].IsZero() && r.canRestrictTo(t, r.refs[name], counts) {
 		fork.testRepository = r.forkWith(actorapi.ForkPointRequest{Ref: name, KeepsTags: random.IntN(2) == 0})
 		fork.refs = collectRefs(fork.openView())
 		fork.visible = fork.listReachable()
+		r.inheritLFSObjects(fork, true)
 	} else {
 		fork.testRepository = r.fork()
+		r.inheritLFSObjects(fork, false)
 	}
 	r.pinnedSeqs = slices.Compact(r.pinnedSeqs)
 	fork.retained = fork.listReachable()
 	return fork
 }
 
-func runCollectionModel(t *testing.T, seed uint64, counts map[string]int) {
+func runCollectionModel(t *testing.T, seed uint64, pointerIndexes map[object.ID]int, counts map[string]int) {
 	random, node := rand.New(rand.NewPCG(seed, 0)), newTestNode(t)
-	graph := &sharingGraph{random: random, objects: map[object.ID]*generatedObject{}, byType: map[object.Type][]object.ID{}}
+	graph := &sharingGraph{random: random, objects: map[object.ID]*generatedObject{}, byType: map[object.Type][]object.ID{}, pointerIndexes: pointerIndexes}
 	chain := []*collectedRepository{{testRepository: node.createRepository(), graph: graph, refs: map[string]object.ID{}, visible: idSet{}, retained: idSet{}}}
+	chain[0].lfs = lfsState{visible: map[int]bool{}, protectedUntil: map[int]uint32{}}
 	for range 400 {
 		r := chain[max(0, len(chain)-1-random.IntN(5)/4)]
+		r.writeLFSObjects(t)
 		switch choice := random.IntN(40); {
 		case choice == 0:
 			r.checkpoint()
@@ -406,7 +424,7 @@ func TestHost_collectionsMatchModel(t *testing.T) {
 	t.Parallel()
 	counts := map[string]int{}
 	for seed := range *collectionSeedCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runCollectionModel(t, seed, counts) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runCollectionModel(t, seed, nil, counts) })
 	}
 	require.Len(t, counts, 9, "the cases that occurred")
 	t.Log(counts)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"gitfleet/internal/git/lfsstore"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
@@ -78,9 +79,9 @@ func (s *deriveSpec) computeKey(store *odb.Store) (key [16]byte, err error) {
 	case s.ChangeTablePack != nil:
 		identity, packCount = []byte{changeTableVersion}, *s.ChangeTablePack+1
 	default:
-		var root odb.Location
+		var root odb.Location // An LFS object may be in a later pack than its pointer.
 		root, err = store.Locate(s.Root)
-		identity, packCount = append(identity, s.Root[:]...), root.Pack+1
+		identity, packCount = append(identity, s.Root[:]...), max(root.Pack+1, lfsstore.FindEntriesEnd(store.ListPacks()))
 	}
 	packs := store.ListPacks()
 	for _, stored := range packs[:min(packCount, len(packs))] {

@@ -51,6 +51,8 @@ const (
 	ListFollowed Kind = "list_followed"
 	// CheckFirstPush compares the settings of the repository Message with its first pushes. Only its Defect matters.
 	CheckFirstPush Kind = "check_first_push"
+	// CheckLFS is the transfer of an LFS object that Message describes. Only its Defect matters.
+	CheckLFS Kind = "check_lfs"
 	// Rollback is no request. A forced recovery that began after End returned Names to their state
 	// at Start, when no write was running.
 	Rollback Kind = "rollback"

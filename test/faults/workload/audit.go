@@ -38,7 +38,7 @@ func (w *Workload) Audit(ctx context.Context) error {
 		})
 	}
 	return errors.Join(group.Wait(), w.newSession(ctx).auditNames(), w.newSession(ctx).auditNamespaceFeed(), w.newSession(ctx).auditLandings(),
-		w.newSession(ctx).checkAuditLog(), w.newSession(ctx).auditFirstPushes())
+		w.newSession(ctx).checkAuditLog(), w.newSession(ctx).auditFirstPushes(), w.newSession(ctx).auditLFSObjects())
 }
 
 // DeleteAll deletes every repository of the workload. The history does not record this.

@@ -58,8 +58,9 @@ type Workload struct {
 	registers *repository
 	landing   landingTargets
 	// hasAdoption is the cached result of supportsAdoption.
-	hasAdoption    atomic.Bool
-	firstPushRaces list[*firstPushRace]
+	hasAdoption     atomic.Bool
+	firstPushRaces  list[*firstPushRace]
+	lfsExpectations list[*lfsExpectation]
 	// chainTip is the newest fork of the chain. Only extendChain uses it.
 	chainTip *repository
 	// replays repeat a completed request.
@@ -174,6 +175,7 @@ func (w *Workload) Run(ctx context.Context) {
 	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).landWithGit) })
 	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).landOverREST) })
 	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).raceFirstPushes) })
+	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).useLFS) })
 	random := rand.New(rand.NewPCG(w.config.Seed, 0))
 	for ticks := time.Tick(time.Second / time.Duration(w.config.ActionsPerSecond)); ctx.Err() == nil; <-ticks {
 		index := weighted[random.IntN(len(weighted))]
