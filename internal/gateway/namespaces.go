@@ -84,7 +84,7 @@ func (s *Server) checkLabelFilter(labels []string) error {
 }
 
 func (s *Server) getNamespaceUsage(c *call) error {
-	usage, err := s.backend.GetUsage(c.ctx, c.Subject, c.Claims.ID, c.Claims.Family)
+	usage, err := s.backend.GetUsage(c.ctx, &shardapi.UsageCall{Namespace: c.Subject, Token: c.Claims.ID, TokenFamily: c.Claims.Family})
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func (s *Server) getNamespaceUsage(c *call) error {
 	})
 }
 
-// deleteNamespace deletes one page of repositories, so that a request has a bounded duration.
+// deleteNamespace deletes one page of repositories by name, or more than that by a job in each shard. Either has a bounded duration.
 func (s *Server) deleteNamespace(c *call) error {
 	isForced, forceErr := c.parseFlag("force")
 	purges, purgeErr := c.parseFlag("purge")
@@ -106,7 +106,7 @@ func (s *Server) deleteNamespace(c *call) error {
 	}
 	idempotency := c.getIdempotency()
 	deletion, err := recordOnce(s, c, c.Subject, idempotency, func() (api.NamespaceDeletion, error) {
-		plan, err := recordOnce(s, c, c.Subject, deriveIdempotency(idempotency, "plan"), func() (deletionPlan, error) { return s.planDeletion(c, isForced) })
+		plan, err := recordOnce(s, c, c.Subject, deriveIdempotency(idempotency, "plan"), func() (deletionPlan, error) { return s.planFirstDeletion(c, isForced) })
 		if err != nil {
 			return api.NamespaceDeletion{}, err
 		}
@@ -143,6 +143,33 @@ type deletionPlan struct {
 	Repositories map[string]model.RepoID `json:"repositories"`
 	SkippedCount int                     `json:"skipped_count"`
 	HasMore      bool                    `json:"has_more"`
+	// Positions, from cluster version 5, replaces the other fields if there is more than a page.
+	Positions []shardapi.ShardPosition `json:"positions,omitempty"`
+}
+
+func (s *Server) planFirstDeletion(c *call, isForced bool) (deletionPlan, error) {
+	plan, err := s.planDeletion(c, isForced)
+	if err != nil || !plan.HasMore || s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
+		return plan, err
+	}
+	usage, err := s.backend.GetUsage(c.ctx, &shardapi.UsageCall{Namespace: c.Subject, Token: c.Claims.ID, TokenFamily: c.Claims.Family, ListsPositions: true})
+	return deletionPlan{Positions: usage.Positions}, err
+}
+
+// runDeletionJobs fails only if it knows of no deletion. A shard that has failed may have deleted some.
+func (s *Server) runDeletionJobs(c *call, plan deletionPlan, template shardapi.ChangeCall) (api.NamespaceDeletion, error) {
+	job := &shardapi.DeletionCall{
+		Key: model.NewTokenID(model.SystemShard), Namespace: c.Subject, Positions: plan.Positions,
+		Target: c.addAuditRecord(c.Claims.NewTarget(c.Subject + "/")), Purges: template.Purges, SkipsProtected: template.SkipsProtected,
+	}
+	if template.Idempotency != nil {
+		job.Key = template.Idempotency.Key
+	}
+	result, err := s.backend.DeleteNamespace(c.ctx, job)
+	if err != nil && result.DeletedCount == 0 {
+		return api.NamespaceDeletion{}, status.Errorf(status.OutcomeUnknown, "some repositories may have been deleted; repeat the request: %v", err)
+	}
+	return api.NamespaceDeletion{DeletedCount: result.DeletedCount, SkippedCount: result.SkippedCount, HasMore: result.HasMore || err != nil}, nil
 }
 
 func (s *Server) planDeletion(c *call, isForced bool) (deletionPlan, error) {
@@ -173,6 +200,9 @@ func (s *Server) planDeletion(c *call, isForced bool) (deletionPlan, error) {
 // executeDeletion fails only if it deleted nothing, with an unknown outcome in preference to a refusal.
 // Each deletion has its own idempotency key, so copies of the request count it alike, and none undoes a restore.
 func (s *Server) executeDeletion(c *call, plan deletionPlan, template shardapi.ChangeCall) (api.NamespaceDeletion, error) {
+	if len(plan.Positions) > 0 {
+		return s.runDeletionJobs(c, plan, template)
+	}
 	deletion := api.NamespaceDeletion{SkippedCount: plan.SkippedCount}
 	var failure error
 	var mutex sync.Mutex

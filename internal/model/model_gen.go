@@ -2072,6 +2072,103 @@ func (z FeedFilter) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z FileUsage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Bytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.RetiredBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.DeletedRowBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "b"
+			o = append(o, 0xa1, 0x62)
+			o = msgp.AppendInt64(o, z.Bytes)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendInt64(o, z.RetiredBytes)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "d"
+			o = append(o, 0xa1, 0x64)
+			o = msgp.AppendInt64(o, z.DeletedRowBytes)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FileUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "b":
+			z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes")
+				return
+			}
+		case "r":
+			z.RetiredBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetiredBytes")
+				return
+			}
+		case "d":
+			z.DeletedRowBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedRowBytes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FileUsage) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ForkCharge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -3500,6 +3597,67 @@ func (z *Phase) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Phase) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z PhaseUsage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "RepoCount"
+	o = append(o, 0x82, 0xa9, 0x52, 0x65, 0x70, 0x6f, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.RepoCount)
+	// string "DiskBytes"
+	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.DiskBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PhaseUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "RepoCount":
+			z.RepoCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepoCount")
+				return
+			}
+		case "DiskBytes":
+			z.DiskBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskBytes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PhaseUsage) Msgsize() (s int) {
+	s = 1 + 10 + msgp.Int64Size + 10 + msgp.Int64Size
 	return
 }
 
@@ -5497,8 +5655,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(38)
+	var zb0001Mask uint64 /* 38 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -5624,9 +5782,17 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Origin == nil {
+	if z.LiveIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
+	}
+	if z.Files.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000
+	}
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5865,6 +6031,52 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.DeletedIndex)
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+			// string "LI"
+			o = append(o, 0xa2, 0x4c, 0x49)
+			o = msgp.AppendUint64(o, z.LiveIndex)
+		}
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "FU"
+			o = append(o, 0xa2, 0x46, 0x55)
+			// check for omitted fields
+			zb0003Len := uint32(3)
+			var zb0003Mask uint8 /* 3 bits */
+			_ = zb0003Mask
+			if z.Files.Bytes == 0 {
+				zb0003Len--
+				zb0003Mask |= 0x1
+			}
+			if z.Files.RetiredBytes == 0 {
+				zb0003Len--
+				zb0003Mask |= 0x2
+			}
+			if z.Files.DeletedRowBytes == 0 {
+				zb0003Len--
+				zb0003Mask |= 0x4
+			}
+			// variable map header, size zb0003Len
+			o = append(o, 0x80|uint8(zb0003Len))
+
+			// skip if no fields are to be emitted
+			if zb0003Len != 0 {
+				if (zb0003Mask & 0x1) == 0 { // if not omitted
+					// string "b"
+					o = append(o, 0xa1, 0x62)
+					o = msgp.AppendInt64(o, z.Files.Bytes)
+				}
+				if (zb0003Mask & 0x2) == 0 { // if not omitted
+					// string "r"
+					o = append(o, 0xa1, 0x72)
+					o = msgp.AppendInt64(o, z.Files.RetiredBytes)
+				}
+				if (zb0003Mask & 0x4) == 0 { // if not omitted
+					// string "d"
+					o = append(o, 0xa1, 0x64)
+					o = msgp.AppendInt64(o, z.Files.DeletedRowBytes)
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "O"
 			o = append(o, 0xa1, 0x4f)
 			if z.Origin == nil {
@@ -6261,6 +6473,53 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DeletedIndex")
 				return
 			}
+		case "LI":
+			z.LiveIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LiveIndex")
+				return
+			}
+		case "FU":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Files")
+				return
+			}
+			for zb0010 > 0 {
+				zb0010--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Files")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "b":
+					z.Files.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Files", "Bytes")
+						return
+					}
+				case "r":
+					z.Files.RetiredBytes, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Files", "RetiredBytes")
+						return
+					}
+				case "d":
+					z.Files.DeletedRowBytes, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Files", "DeletedRowBytes")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Files")
+						return
+					}
+				}
+			}
 		case "O":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -6328,7 +6587,7 @@ func (z *Repository) Msgsize() (s int) {
 	} else {
 		s += z.ForkCharge.Msgsize()
 	}
-	s += 3 + msgp.Uint32Size + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 3 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2
+	s += 3 + msgp.Uint32Size + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 3 + msgp.Uint64Size + 2 + msgp.Uint64Size + 3 + msgp.Uint64Size + 3 + 1 + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2
 	if z.Origin == nil {
 		s += msgp.NilSize
 	} else {
@@ -6789,6 +7048,181 @@ func (z *UploadID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z UploadID) Msgsize() (s int) {
 	s = 1 + 6 + msgp.Uint32Size + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Live"
+	o = append(o, 0x83, 0xa4, 0x4c, 0x69, 0x76, 0x65)
+	// map header, size 2
+	// string "RepoCount"
+	o = append(o, 0x82, 0xa9, 0x52, 0x65, 0x70, 0x6f, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.Live.RepoCount)
+	// string "DiskBytes"
+	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.Live.DiskBytes)
+	// string "Restorable"
+	o = append(o, 0xaa, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x61, 0x62, 0x6c, 0x65)
+	// map header, size 2
+	// string "RepoCount"
+	o = append(o, 0x82, 0xa9, 0x52, 0x65, 0x70, 0x6f, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.Restorable.RepoCount)
+	// string "DiskBytes"
+	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.Restorable.DiskBytes)
+	// string "DeletedAncestors"
+	o = append(o, 0xb0, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
+	// map header, size 2
+	// string "RepoCount"
+	o = append(o, 0x82, 0xa9, 0x52, 0x65, 0x70, 0x6f, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.DeletedAncestors.RepoCount)
+	// string "DiskBytes"
+	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.DeletedAncestors.DiskBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Live":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Live")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Live")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "RepoCount":
+					z.Live.RepoCount, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Live", "RepoCount")
+						return
+					}
+				case "DiskBytes":
+					z.Live.DiskBytes, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Live", "DiskBytes")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Live")
+						return
+					}
+				}
+			}
+		case "Restorable":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restorable")
+				return
+			}
+			for zb0003 > 0 {
+				zb0003--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restorable")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "RepoCount":
+					z.Restorable.RepoCount, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restorable", "RepoCount")
+						return
+					}
+				case "DiskBytes":
+					z.Restorable.DiskBytes, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restorable", "DiskBytes")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restorable")
+						return
+					}
+				}
+			}
+		case "DeletedAncestors":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedAncestors")
+				return
+			}
+			for zb0004 > 0 {
+				zb0004--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeletedAncestors")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "RepoCount":
+					z.DeletedAncestors.RepoCount, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "DeletedAncestors", "RepoCount")
+						return
+					}
+				case "DiskBytes":
+					z.DeletedAncestors.DiskBytes, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "DeletedAncestors", "DiskBytes")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "DeletedAncestors")
+						return
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Usage) Msgsize() (s int) {
+	s = 1 + 5 + 1 + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + 1 + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 17 + 1 + 10 + msgp.Int64Size + 10 + msgp.Int64Size
 	return
 }
 

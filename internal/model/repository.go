@@ -171,9 +171,25 @@ type Repository struct {
 	EventlessCount uint64 `msg:"EC,omitempty"`
 	// DeletedIndex is the log index at which the repository became Restorable.
 	DeletedIndex uint64 `msg:"D,omitempty"`
+	// LiveIndex, from cluster version 5, is the log index at which the repository last became Live.
+	LiveIndex uint64 `msg:"LI,omitempty"`
+	// Files is maintained by the catalog once its usage counters include the repository.
+	Files FileUsage `msg:"FU,omitzero"`
 	// Origin is set if the repository was restored from a backup. It then pins every ancestor itself.
 	Origin *VersionMapping `msg:"O,omitempty"`
 }
+
+// FileUsage is the size of a repository's published extents.
+type FileUsage struct {
+	// Bytes includes RetiredBytes, which only pins still read.
+	Bytes        int64 `msg:"b,omitempty"`
+	RetiredBytes int64 `msg:"r,omitempty"`
+	// DeletedRowBytes is the size that the packs in the database had when the repository became Deleted.
+	DeletedRowBytes int64 `msg:"d,omitempty"`
+}
+
+// IsZero lets the encoding omit the value.
+func (u FileUsage) IsZero() bool { return u == FileUsage{} }
 
 // GetRootID returns an id that a repository shares with all its ancestors and descendants, also after a restore.
 // It is zero for a fork from before cluster version 5, and for the forks of one.

@@ -167,8 +167,13 @@ func TestListAndDeleteNamespaceAcrossPages(t *testing.T) {
 		return names
 	}
 	require.Equal(t, expectedNames, listNames("team"))
+	getLiveCount := func() int64 {
+		return decodeJSON[api.NamespaceUsage](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/namespaces/team", nil)).Live.RepoCount
+	}
+	require.EqualValues(t, len(expectedNames), getLiveCount())
 	deletedCount, err := f.admin.DeleteNamespace(t.Context(), "team", nil)
 	require.NoError(t, err)
 	require.Equal(t, len(expectedNames), deletedCount)
+	require.Zero(t, getLiveCount())
 	require.Equal(t, []string{"team2/app"}, listNames(""))
 }

@@ -44,6 +44,7 @@ func HandleBroadcasts(network *transport.Network) {
 	revokeBroadcast.handleCalls(network)
 	auditBroadcast.handleCalls(network)
 	usageBroadcast.handleCalls(network)
+	deletionBroadcast.handleCalls(network)
 	trafficBroadcast.handleCalls(network)
 }
 

@@ -73,7 +73,7 @@ type Outcome struct {
 	Repeated bool
 	// Pins parallels the Forks of a Pin command.
 	Pins []*Pin
-	// Expired lists the live repositories that Expire deleted.
+	// Expired lists the live repositories that Expire or DeleteNamespace deleted.
 	Expired []*model.Repository
 	// Index is the log index of the command.
 	Index uint64
@@ -91,6 +91,7 @@ func New(store Store, applied uint64, observer Observer) *Catalog {
 		c.attempts = new(attemptLog)
 	}
 	c.loadOutbox()
+	c.usage.countedUntil = getRow[model.RepoID](&c.overlay, usageProgressKey)
 	c.recovery, c.restoredForkIndex, c.claims.loadedAt = c.loadRecovery(), applied, applied
 	_, revocation := findFirstRow[numberRow](&c.overlay, revocationTable, "")
 	c.hasRevocations, c.hasRetiredIndex = revocation != nil, getRow[numberRow](&c.overlay, retiredIndexKey) != nil
@@ -105,7 +106,9 @@ func (c *Catalog) Apply(index uint64, command *Command) Outcome {
 		c.attempts.advanceTime(index, command.Time)
 		c.version = command.Version
 		c.beginCollection(command.Version)
+		c.beginUsage()
 		outcome = c.applyWithAudit(command)
+		c.finishUsage()
 		if outcome.Err == nil {
 			c.recordPushSteps(command)
 			c.recordFeedDeliveries(command.FeedDeliveries)
@@ -142,6 +145,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		return c.updateRepository(command)
 	case command.Delete != nil:
 		return c.deleteRepository(command)
+	case command.DeleteNamespace != nil:
+		return c.continueDeletion(command)
 	case command.Restore != nil:
 		return c.restoreRepository(command)
 	case command.Import != nil:

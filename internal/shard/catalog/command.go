@@ -55,6 +55,8 @@ type Command struct {
 	Delete     *model.RepoID     `msg:"de,omitempty"`
 	Unpin      *PinKey           `msg:"un,omitempty"`
 	Restore    *Restore          `msg:"rt,omitempty"`
+	// DeleteNamespace needs cluster version 5.
+	DeleteNamespace *NamespaceDeletion `msg:"dn,omitempty"`
 	// Import restores from a backup. It needs cluster version 3.
 	Import *Import `msg:"im,omitempty"`
 	// EndRestoreWindow deletes a restorable repository finally.
@@ -333,6 +335,25 @@ func (c *Command) GetEffect() *Effect {
 		return c.Import.Effect
 	}
 	return nil
+}
+
+// NamespaceDeletion continues the job Key by a page of names. It deletes the repositories of Namespace that have
+// been live since MaxLiveIndex of Epoch, so no copy of it deletes a later one or undoes a restore.
+type NamespaceDeletion struct {
+	Key          [16]byte            `msg:"k"`
+	Namespace    string              `msg:"n"`
+	Epoch        model.RecoveryEpoch `msg:"e,omitempty"`
+	MaxLiveIndex uint64              `msg:"i"`
+	// Audit is stored for each deleted repository.
+	Audit *model.AuditRecord `msg:"a,omitempty"`
+}
+
+// DeletionProgress is the state of a NamespaceDeletion in one shard.
+type DeletionProgress struct {
+	AfterName    string `msg:"n,omitempty"`
+	DeletedCount int    `msg:"d,omitempty"`
+	SkippedCount int    `msg:"s,omitempty"`
+	IsComplete   bool   `msg:"c,omitempty"`
 }
 
 // FeedLimits is how long a feed keeps new events, and how many bytes of the newest it keeps.

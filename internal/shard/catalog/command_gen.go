@@ -353,8 +353,8 @@ func (z CollectionResult) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(53)
-	var zb0001Mask uint64 /* 53 bits */
+	zb0001Len := uint32(54)
+	var zb0001Mask uint64 /* 54 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -444,129 +444,133 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Import == nil {
+	if z.DeleteNamespace == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.EndRestoreWindow == nil {
+	if z.Import == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Purge == nil {
+	if z.EndRestoreWindow == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Commit == nil {
+	if z.Purge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.OpenStage == 0 {
+	if z.Commit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.DiscardStage == 0 {
+	if z.OpenStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Resolve == nil {
+	if z.DiscardStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Revoke == nil {
+	if z.Resolve == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Derive == nil {
+	if z.Revoke == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.ChargeFork == nil {
+	if z.Derive == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.CancelFork == nil {
+	if z.ChargeFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.AppendEvents == nil {
+	if z.CancelFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.FeedLimits == nil {
+	if z.AppendEvents == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.TrimOutbox == nil {
+	if z.FeedLimits == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.FeedDeliveries == nil {
+	if z.TrimOutbox == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.CreditCopies == nil {
+	if z.FeedDeliveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.PinRebuild == nil {
+	if z.CreditCopies == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.RebuildPins == nil {
+	if z.PinRebuild == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.RecordPins == nil {
+	if z.RebuildPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.MarkLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.ClearLost == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.ReviewLineage == nil {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.FreezeLineage == nil {
+	if z.ReviewLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.FinishReview == nil {
+	if z.FreezeLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.FinishCollection == nil {
+	if z.FinishReview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.MarkGarbage == nil {
+	if z.FinishCollection == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.MarkLostLayers == nil {
+	if z.MarkGarbage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.AddClonedTips == nil {
+	if z.MarkLostLayers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000000
 	}
-	if z.Collect == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000000
 	}
-	if z.Expire == false {
+	if z.Collect == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -825,6 +829,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "dn"
+			o = append(o, 0xa2, 0x64, 0x6e)
+			if z.DeleteNamespace == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.DeleteNamespace.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteNamespace")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "im"
 			o = append(o, 0xa2, 0x69, 0x6d)
 			if z.Import == nil {
@@ -837,7 +854,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "rr"
 			o = append(o, 0xa2, 0x72, 0x72)
 			if z.EndRestoreWindow == nil {
@@ -850,7 +867,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			if z.Purge == nil {
@@ -863,7 +880,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "co"
 			o = append(o, 0xa2, 0x63, 0x6f)
 			if z.Commit == nil {
@@ -876,17 +893,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "os"
 			o = append(o, 0xa2, 0x6f, 0x73)
 			o = msgp.AppendUint64(o, z.OpenStage)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "ds"
 			o = append(o, 0xa2, 0x64, 0x73)
 			o = msgp.AppendUint64(o, z.DiscardStage)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "rs"
 			o = append(o, 0xa2, 0x72, 0x73)
 			if z.Resolve == nil {
@@ -899,7 +916,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "rv"
 			o = append(o, 0xa2, 0x72, 0x76)
 			if z.Revoke == nil {
@@ -912,7 +929,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "dt"
 			o = append(o, 0xa2, 0x64, 0x74)
 			if z.Derive == nil {
@@ -938,7 +955,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Derive.ExpiresAt)
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "fc"
 			o = append(o, 0xa2, 0x66, 0x63)
 			if z.ChargeFork == nil {
@@ -961,7 +978,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "cf"
 			o = append(o, 0xa2, 0x63, 0x66)
 			if z.CancelFork == nil {
@@ -974,7 +991,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "fa"
 			o = append(o, 0xa2, 0x66, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AppendEvents)))
@@ -990,7 +1007,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "fr"
 			o = append(o, 0xa2, 0x66, 0x72)
 			if z.FeedLimits == nil {
@@ -1005,7 +1022,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.FeedLimits.MaxBytes)
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "fk"
 			o = append(o, 0xa2, 0x66, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.TrimOutbox)))
@@ -1013,7 +1030,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.TrimOutbox[za0006])
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "fd"
 			o = append(o, 0xa2, 0x66, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FeedDeliveries)))
@@ -1035,7 +1052,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "qc"
 			o = append(o, 0xa2, 0x71, 0x63)
 			if z.CreditCopies == nil {
@@ -1054,7 +1071,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.CreditCopies.CopiedBytes)
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.PinRebuild == nil {
@@ -1073,7 +1090,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.PinRebuild.Phase))
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RebuildPins)))
@@ -1085,7 +1102,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "ra"
 			o = append(o, 0xa2, 0x72, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
@@ -1097,7 +1114,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "ml"
 			o = append(o, 0xa2, 0x6d, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
@@ -1119,7 +1136,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "ul"
 			o = append(o, 0xa2, 0x75, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
@@ -1141,7 +1158,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "hr"
 			o = append(o, 0xa2, 0x68, 0x72)
 			if z.ReviewLineage == nil {
@@ -1154,7 +1171,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "hz"
 			o = append(o, 0xa2, 0x68, 0x7a)
 			if z.FreezeLineage == nil {
@@ -1167,7 +1184,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "hf"
 			o = append(o, 0xa2, 0x68, 0x66)
 			if z.FinishReview == nil {
@@ -1204,7 +1221,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "hc"
 			o = append(o, 0xa2, 0x68, 0x63)
 			if z.FinishCollection == nil {
@@ -1217,7 +1234,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "hm"
 			o = append(o, 0xa2, 0x68, 0x6d)
 			if z.MarkGarbage == nil {
@@ -1230,7 +1247,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "hl"
 			o = append(o, 0xa2, 0x68, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLostLayers)))
@@ -1252,7 +1269,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "ct"
 			o = append(o, 0xa2, 0x63, 0x74)
 			if z.AddClonedTips == nil {
@@ -1289,17 +1306,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1705,6 +1722,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
+				}
+			}
+		case "dn":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.DeleteNamespace = nil
+			} else {
+				if z.DeleteNamespace == nil {
+					z.DeleteNamespace = new(NamespaceDeletion)
+				}
+				bts, err = z.DeleteNamespace.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteNamespace")
+					return
 				}
 			}
 		case "im":
@@ -2634,6 +2668,12 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 2 + msgp.StringPrefixSize + len(z.Restore.Name) + 2 + msgp.Int64Size
 	}
 	s += 3
+	if z.DeleteNamespace == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.DeleteNamespace.Msgsize()
+	}
+	s += 3
 	if z.Import == nil {
 		s += msgp.NilSize
 	} else {
@@ -3188,6 +3228,118 @@ func (z *CopyCredit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyCredit) Msgsize() (s int) {
 	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DeletionProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.AfterName == "" {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.DeletedCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.SkippedCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.IsComplete == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "n"
+			o = append(o, 0xa1, 0x6e)
+			o = msgp.AppendString(o, z.AfterName)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "d"
+			o = append(o, 0xa1, 0x64)
+			o = msgp.AppendInt(o, z.DeletedCount)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "s"
+			o = append(o, 0xa1, 0x73)
+			o = msgp.AppendInt(o, z.SkippedCount)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "c"
+			o = append(o, 0xa1, 0x63)
+			o = msgp.AppendBool(o, z.IsComplete)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeletionProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "n":
+			z.AfterName, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AfterName")
+				return
+			}
+		case "d":
+			z.DeletedCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedCount")
+				return
+			}
+		case "s":
+			z.SkippedCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedCount")
+				return
+			}
+		case "c":
+			z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsComplete")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeletionProgress) Msgsize() (s int) {
+	s = 1 + 2 + msgp.StringPrefixSize + len(z.AfterName) + 2 + msgp.IntSize + 2 + msgp.IntSize + 2 + msgp.BoolSize
 	return
 }
 
@@ -3796,6 +3948,137 @@ func (z *LostLayer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LostLayer) Msgsize() (s int) {
 	s = 1 + 2 + z.Fork.Msgsize() + 2 + z.Layer.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *NamespaceDeletion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "k"
+		o = append(o, 0xa1, 0x6b)
+		o = msgp.AppendBytes(o, (z.Key)[:])
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o = msgp.AppendString(o, z.Namespace)
+		// string "e"
+		o = append(o, 0xa1, 0x65)
+		o, err = z.Epoch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		// string "i"
+		o = append(o, 0xa1, 0x69)
+		o = msgp.AppendUint64(o, z.MaxLiveIndex)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "a"
+			o = append(o, 0xa1, 0x61)
+			if z.Audit == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Audit.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NamespaceDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "k":
+			bts, err = msgp.ReadExactBytes(bts, (z.Key)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+		case "n":
+			z.Namespace, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Namespace")
+				return
+			}
+		case "e":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "i":
+			z.MaxLiveIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxLiveIndex")
+				return
+			}
+		case "a":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Audit = nil
+			} else {
+				if z.Audit == nil {
+					z.Audit = new(model.AuditRecord)
+				}
+				bts, err = z.Audit.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NamespaceDeletion) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.Namespace) + 2 + z.Epoch.Msgsize() + 2 + msgp.Uint64Size + 2
+	if z.Audit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Audit.Msgsize()
+	}
 	return
 }
 

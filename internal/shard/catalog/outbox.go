@@ -29,7 +29,8 @@ func (c *Catalog) loadOutbox() {
 
 // MayAddEvents reports whether the command can add to the outbox.
 func (c *Command) MayAddEvents() bool {
-	return c.Commit != nil || c.Create != nil || c.FinishFork != nil || c.Delete != nil || c.Restore != nil || c.Import != nil || c.Expire
+	return c.Commit != nil || c.Create != nil || c.FinishFork != nil || c.Delete != nil || c.Restore != nil || c.Import != nil || c.Expire ||
+		c.DeleteNamespace != nil
 }
 
 // addLifecycleEvent reports that repository has become live, or has ceased to be.

@@ -32,6 +32,7 @@ type overlay struct {
 	// sortedRows has the elements of rows that are not deleted, in key order.
 	sortedRows *btree.BTreeG[*dirtyRow]
 	shadowed   *shadowedRanges
+	usage      usageTracker
 	nameGaps   *nameGaps
 	// storedRows caches rows of the Store. It has no key of rows, so a checkpoint changes none of them.
 	// Reads do not reorder it, which would cost more cache misses than the lookup.
@@ -75,6 +76,7 @@ func (o *overlay) putRow(key string, value msgp.Marshaler) { o.writeRow(key, val
 func (o *overlay) removeRow(key string) { o.writeRow(key, nil, 0) }
 
 func (o *overlay) writeRow(key string, value msgp.Marshaler, insertedAt uint64) {
+	o.trackUsage(key, value, insertedAt != 0)
 	o.nameGaps.invalidateKey(key, value != nil)
 	row := o.rows[key]
 	if row == nil {
@@ -133,8 +135,8 @@ func getRow[T any, P rowPointer[T]](o *overlay, key string) P {
 func loadRow[T any, P rowPointer[T]](o *overlay, key string) P {
 	data := o.store.Get(key)
 	if data == nil {
-		// Every request, or every push, asks for these rows of its token.
-		if strings.HasPrefix(key, revocationTable) || strings.HasPrefix(key, pushRecordUsageTable) {
+		// Every request, or every push, asks for these rows of its token, and a query of the usage asks every shard.
+		if strings.HasPrefix(key, usageTable) || strings.HasPrefix(key, revocationTable) || strings.HasPrefix(key, pushRecordUsageTable) {
 			o.storedRows.Add(key, P(nil))
 		}
 		return nil

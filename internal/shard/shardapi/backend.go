@@ -27,7 +27,9 @@ type Backend interface {
 	ListForks(ctx context.Context, call ListForksCall) (*ForkPage, error)
 	// SearchObjects takes names of any shards. It reports those of a shard that fails as unsearched.
 	SearchObjects(ctx context.Context, call ObjectSearchCall) ObjectSearchResult
-	GetUsage(ctx context.Context, namespace string, token, tokenFamily model.TokenID) (Usage, error)
+	GetUsage(ctx context.Context, call *UsageCall) (Usage, error)
+	// DeleteNamespace may be repeated. With an error, the result has what is known to be done.
+	DeleteNamespace(ctx context.Context, call *DeletionCall) (DeletionResult, error)
 
 	// Advertise lists the refs, unless protocolVersion is 2. With pushClient, which is nil for a fetch, it refuses a
 	// read-only repository and a full disk.

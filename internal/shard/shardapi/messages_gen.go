@@ -1956,6 +1956,229 @@ func (z *CreateRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DeletionCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Key"
+	o = append(o, 0x86, 0xa3, 0x4b, 0x65, 0x79)
+	o = msgp.AppendBytes(o, (z.Key)[:])
+	// string "Namespace"
+	o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
+	o = msgp.AppendString(o, z.Namespace)
+	// string "Positions"
+	o = append(o, 0xa9, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
+	for za0002 := range z.Positions {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Positions[za0002].Shard.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Positions", za0002, "Shard")
+			return
+		}
+		o, err = z.Positions[za0002].Epoch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Positions", za0002, "Epoch")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Positions[za0002].Index)
+	}
+	// string "Target"
+	o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+	o, err = z.Target.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Target")
+		return
+	}
+	// string "Purges"
+	o = append(o, 0xa6, 0x50, 0x75, 0x72, 0x67, 0x65, 0x73)
+	o = msgp.AppendBool(o, z.Purges)
+	// string "SkipsProtected"
+	o = append(o, 0xae, 0x53, 0x6b, 0x69, 0x70, 0x73, 0x50, 0x72, 0x6f, 0x74, 0x65, 0x63, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.SkipsProtected)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeletionCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Key":
+			bts, err = msgp.ReadExactBytes(bts, (z.Key)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+		case "Namespace":
+			z.Namespace, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Namespace")
+				return
+			}
+		case "Positions":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Positions")
+				return
+			}
+			if cap(z.Positions) >= int(zb0002) {
+				z.Positions = (z.Positions)[:zb0002]
+			} else {
+				z.Positions = make([]ShardPosition, zb0002)
+			}
+			for za0002 := range z.Positions {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Positions", za0002)
+					return
+				}
+				if zb0003 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+					return
+				}
+				bts, err = z.Positions[za0002].Shard.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Positions", za0002, "Shard")
+					return
+				}
+				bts, err = z.Positions[za0002].Epoch.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Positions", za0002, "Epoch")
+					return
+				}
+				z.Positions[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Positions", za0002, "Index")
+					return
+				}
+			}
+		case "Target":
+			bts, err = z.Target.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target")
+				return
+			}
+		case "Purges":
+			z.Purges, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Purges")
+				return
+			}
+		case "SkipsProtected":
+			z.SkipsProtected, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkipsProtected")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeletionCall) Msgsize() (s int) {
+	s = 1 + 4 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 10 + msgp.StringPrefixSize + len(z.Namespace) + 10 + msgp.ArrayHeaderSize
+	for za0002 := range z.Positions {
+		s += 1 + z.Positions[za0002].Shard.Msgsize() + z.Positions[za0002].Epoch.Msgsize() + msgp.Uint64Size
+	}
+	s += 7 + z.Target.Msgsize() + 7 + msgp.BoolSize + 15 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DeletionResult) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "DeletedCount"
+	o = append(o, 0x83, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.DeletedCount)
+	// string "SkippedCount"
+	o = append(o, 0xac, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.SkippedCount)
+	// string "HasMore"
+	o = append(o, 0xa7, 0x48, 0x61, 0x73, 0x4d, 0x6f, 0x72, 0x65)
+	o = msgp.AppendBool(o, z.HasMore)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeletionResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "DeletedCount":
+			z.DeletedCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedCount")
+				return
+			}
+		case "SkippedCount":
+			z.SkippedCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedCount")
+				return
+			}
+		case "HasMore":
+			z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasMore")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DeletionResult) Msgsize() (s int) {
+	s = 1 + 13 + msgp.IntSize + 13 + msgp.IntSize + 8 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DerivedTokensCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -4069,67 +4292,6 @@ func (z *ObjectSearchResult) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z PhaseUsage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "RepoCount"
-	o = append(o, 0x82, 0xa9, 0x52, 0x65, 0x70, 0x6f, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.RepoCount)
-	// string "DiskBytes"
-	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.DiskBytes)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PhaseUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "RepoCount":
-			z.RepoCount, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RepoCount")
-				return
-			}
-		case "DiskBytes":
-			z.DiskBytes, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DiskBytes")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PhaseUsage) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Int64Size + 10 + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Placement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -5634,6 +5796,62 @@ func (z *RevokeCall) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ShardPosition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShardPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Shard.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	bts, err = z.Epoch.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ShardPosition) Msgsize() (s int) {
+	s = 1 + z.Shard.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -6260,34 +6478,61 @@ func (z UploadResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Live"
-	o = append(o, 0x83, 0xa4, 0x4c, 0x69, 0x76, 0x65)
-	// map header, size 2
-	// string "RepoCount"
-	o = append(o, 0x82, 0xa9, 0x52, 0x65, 0x70, 0x6f, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.Live.RepoCount)
-	// string "DiskBytes"
-	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.Live.DiskBytes)
-	// string "Restorable"
-	o = append(o, 0xaa, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x61, 0x62, 0x6c, 0x65)
-	// map header, size 2
-	// string "RepoCount"
-	o = append(o, 0x82, 0xa9, 0x52, 0x65, 0x70, 0x6f, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.Restorable.RepoCount)
-	// string "DiskBytes"
-	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.Restorable.DiskBytes)
-	// string "DeletedAncestors"
-	o = append(o, 0xb0, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
-	// map header, size 2
-	// string "RepoCount"
-	o = append(o, 0x82, 0xa9, 0x52, 0x65, 0x70, 0x6f, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.DeletedAncestors.RepoCount)
-	// string "DiskBytes"
-	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.DeletedAncestors.DiskBytes)
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Positions == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Live"
+		o = append(o, 0xa4, 0x4c, 0x69, 0x76, 0x65)
+		o, err = z.Live.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Live")
+			return
+		}
+		// string "Restorable"
+		o = append(o, 0xaa, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x61, 0x62, 0x6c, 0x65)
+		o, err = z.Restorable.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Restorable")
+			return
+		}
+		// string "DeletedAncestors"
+		o = append(o, 0xb0, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
+		o, err = z.DeletedAncestors.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedAncestors")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Positions"
+			o = append(o, 0xa9, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
+			for za0001 := range z.Positions {
+				// array header, size 3
+				o = append(o, 0x93)
+				o, err = z.Positions[za0001].Shard.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Positions", za0001, "Shard")
+					return
+				}
+				o, err = z.Positions[za0001].Epoch.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Positions", za0001, "Epoch")
+					return
+				}
+				o = msgp.AppendUint64(o, z.Positions[za0001].Index)
+			}
+		}
+	}
 	return
 }
 
@@ -6310,108 +6555,60 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Live":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Live.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Live")
 				return
 			}
-			for zb0002 > 0 {
-				zb0002--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Live")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "RepoCount":
-					z.Live.RepoCount, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Live", "RepoCount")
-						return
-					}
-				case "DiskBytes":
-					z.Live.DiskBytes, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Live", "DiskBytes")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Live")
-						return
-					}
-				}
-			}
 		case "Restorable":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Restorable.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Restorable")
 				return
 			}
-			for zb0003 > 0 {
-				zb0003--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Restorable")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "RepoCount":
-					z.Restorable.RepoCount, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Restorable", "RepoCount")
-						return
-					}
-				case "DiskBytes":
-					z.Restorable.DiskBytes, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Restorable", "DiskBytes")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Restorable")
-						return
-					}
-				}
-			}
 		case "DeletedAncestors":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.DeletedAncestors.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeletedAncestors")
 				return
 			}
-			for zb0004 > 0 {
-				zb0004--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
+		case "Positions":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Positions")
+				return
+			}
+			if cap(z.Positions) >= int(zb0002) {
+				z.Positions = (z.Positions)[:zb0002]
+			} else {
+				z.Positions = make([]ShardPosition, zb0002)
+			}
+			for za0001 := range z.Positions {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeletedAncestors")
+					err = msgp.WrapError(err, "Positions", za0001)
 					return
 				}
-				switch msgp.UnsafeString(field) {
-				case "RepoCount":
-					z.DeletedAncestors.RepoCount, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "DeletedAncestors", "RepoCount")
-						return
-					}
-				case "DiskBytes":
-					z.DeletedAncestors.DiskBytes, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "DeletedAncestors", "DiskBytes")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "DeletedAncestors")
-						return
-					}
+				if zb0003 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+					return
+				}
+				bts, err = z.Positions[za0001].Shard.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Positions", za0001, "Shard")
+					return
+				}
+				bts, err = z.Positions[za0001].Epoch.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Positions", za0001, "Epoch")
+					return
+				}
+				z.Positions[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Positions", za0001, "Index")
+					return
 				}
 			}
 		default:
@@ -6428,7 +6625,10 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + 5 + 1 + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + 1 + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 17 + 1 + 10 + msgp.Int64Size + 10 + msgp.Int64Size
+	s = 1 + 5 + z.Live.Msgsize() + 11 + z.Restorable.Msgsize() + 17 + z.DeletedAncestors.Msgsize() + 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.Positions {
+		s += 1 + z.Positions[za0001].Shard.Msgsize() + z.Positions[za0001].Epoch.Msgsize() + msgp.Uint64Size
+	}
 	return
 }
 
@@ -6436,12 +6636,20 @@ func (z *Usage) Msgsize() (s int) {
 func (z *UsageCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
+	if z.Shards == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.ListsPositions == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
 	if z.TokenFamily.IsZero() {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -6455,6 +6663,23 @@ func (z *UsageCall) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Shard")
 			return
 		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Shards"
+			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+			for za0001 := range z.Shards {
+				o, err = z.Shards[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "ListsPositions"
+			o = append(o, 0xae, 0x4c, 0x69, 0x73, 0x74, 0x73, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendBool(o, z.ListsPositions)
+		}
 		// string "Namespace"
 		o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
 		o = msgp.AppendString(o, z.Namespace)
@@ -6465,7 +6690,7 @@ func (z *UsageCall) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Token")
 			return
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "TokenFamily"
 			o = append(o, 0xab, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
 			o, err = z.TokenFamily.MarshalMsg(o)
@@ -6502,6 +6727,31 @@ func (z *UsageCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Shard")
 				return
 			}
+		case "Shards":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards")
+				return
+			}
+			if cap(z.Shards) >= int(zb0002) {
+				z.Shards = (z.Shards)[:zb0002]
+			} else {
+				z.Shards = make([]model.ShardID, zb0002)
+			}
+			for za0001 := range z.Shards {
+				bts, err = z.Shards[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001)
+					return
+				}
+			}
+		case "ListsPositions":
+			z.ListsPositions, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ListsPositions")
+				return
+			}
 		case "Namespace":
 			z.Namespace, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -6534,7 +6784,11 @@ func (z *UsageCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UsageCall) Msgsize() (s int) {
-	s = 1 + 6 + z.Shard.Msgsize() + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 12 + z.TokenFamily.Msgsize()
+	s = 1 + 6 + z.Shard.Msgsize() + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Shards {
+		s += z.Shards[za0001].Msgsize()
+	}
+	s += 15 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 12 + z.TokenFamily.Msgsize()
 	return
 }
 

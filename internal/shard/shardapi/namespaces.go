@@ -11,6 +11,12 @@ var (
 	GetUsage = transport.NewMethod[UsageCall, Usage](202).WithTimeout(transport.ShortTimeout)
 )
 
+// These methods need cluster version 5. They fail unless the node leads every shard of the call.
+var (
+	GetUsageOfShards = transport.NewMethod[UsageCall, Usage](208).WithTimeout(transport.ShortTimeout)
+	DeleteNamespace  = transport.NewMethod[DeletionCall, DeletionResult](210).WithTimeout(transport.ShortTimeout)
+)
+
 // FeedStart selects where a new stream begins.
 type FeedStart uint8
 
@@ -61,9 +67,12 @@ type FeedPage struct {
 
 // UsageCall asks for what one shard stores of a namespace.
 type UsageCall struct {
-	Shard     model.ShardID
-	Namespace string
-	Token     model.TokenID
+	Shard model.ShardID
+	// Shards replaces Shard for GetUsageOfShards.
+	Shards         []model.ShardID `msg:",omitempty"`
+	ListsPositions bool            `msg:",omitempty"`
+	Namespace      string
+	Token          model.TokenID
 	// TokenFamily is that of Target.
 	TokenFamily model.TokenID `msg:",omitzero"`
 }
@@ -71,18 +80,52 @@ type UsageCall struct {
 // FindShard implements Routable.
 func (c *UsageCall) FindShard(int) model.ShardID { return c.Shard }
 
-// Usage describes one copy of a namespace's repositories, by phase.
+// Usage answers a UsageCall. Its first fields are those of model.Usage.
 type Usage struct {
-	Live, Restorable, DeletedAncestors PhaseUsage
+	Live, Restorable, DeletedAncestors model.PhaseUsage
+	// Positions, for ListsPositions, has each shard with a live repository of the namespace.
+	Positions []ShardPosition `msg:",omitempty"`
 }
 
-// PhaseUsage is the number of repositories in one phase and their bytes on disk.
-type PhaseUsage struct {
-	RepoCount, DiskBytes int64
+// GetCounters returns u without Positions.
+func (u *Usage) GetCounters() model.Usage {
+	return model.Usage{Live: u.Live, Restorable: u.Restorable, DeletedAncestors: u.DeletedAncestors}
 }
 
-// Add adds other to u.
-func (u *PhaseUsage) Add(other PhaseUsage) {
-	u.RepoCount += other.RepoCount
-	u.DiskBytes += other.DiskBytes
+// AddCounters adds other to u.
+func (u *Usage) AddCounters(other model.Usage) {
+	other.Add(u.GetCounters(), 1)
+	u.Live, u.Restorable, u.DeletedAncestors = other.Live, other.Restorable, other.DeletedAncestors
+}
+
+// ShardPosition is the applied index of a shard.
+//
+//msgp:tuple ShardPosition
+type ShardPosition struct {
+	Shard model.ShardID       `json:"s"`
+	Epoch model.RecoveryEpoch `json:"e,omitempty"`
+	Index uint64              `json:"i"`
+}
+
+// DeletionCall continues the job Key in each of Positions for a few seconds. The job deletes the repositories of
+// Namespace that have been live since that position.
+type DeletionCall struct {
+	Key       [16]byte
+	Namespace string
+	// Positions is sorted by shard.
+	Positions []ShardPosition
+	// Target has only the token and the audit record.
+	Target                 Target
+	Purges, SkipsProtected bool
+}
+
+// DeletionResult sums the jobs of a DeletionCall, with what earlier calls have done.
+type DeletionResult struct {
+	DeletedCount, SkippedCount int
+	HasMore                    bool
+}
+
+// Add adds other to r.
+func (r *DeletionResult) Add(other DeletionResult) {
+	r.DeletedCount, r.SkippedCount, r.HasMore = r.DeletedCount+other.DeletedCount, r.SkippedCount+other.SkippedCount, r.HasMore || other.HasMore
 }

@@ -2,6 +2,8 @@ package feed
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -82,7 +84,24 @@ func (l Leader) DrainEventStreams(ctx context.Context, call *shardapi.ChangeCall
 		}
 		return kernel.FindRestorableTarget(c, call)
 	}) // The deletion reports a stopped replica.
-	for deadline := time.Now().Add(StreamDrainTimeout); repository != nil && l.State.Streams.HasUnsentEvents(&repository.State); {
+	l.waitForStreams(ctx, repository, time.Now().Add(StreamDrainTimeout))
+}
+
+// DrainNamespaceStreams is DrainEventStreams for every repository of namespace in the shard, with one timeout.
+func (l Leader) DrainNamespaceStreams(ctx context.Context, namespace string) {
+	streams, deadline := &l.State.Streams, time.Now().Add(StreamDrainTimeout)
+	streams.mutex.Lock()
+	ids := slices.Collect(maps.Keys(streams.byRepository))
+	streams.mutex.Unlock()
+	for _, id := range ids {
+		if repository, err := l.Replica.GetLiveRepository(id); err == nil && model.GetNamespace(repository.Name) == namespace {
+			l.waitForStreams(ctx, repository, deadline)
+		}
+	}
+}
+
+func (l Leader) waitForStreams(ctx context.Context, repository *model.Repository, deadline time.Time) {
+	for repository != nil && l.State.Streams.HasUnsentEvents(&repository.State) {
 		transport.EndInline(ctx)
 		if time.Now().After(deadline) || !wait.Sleep(ctx, streamDrainPollInterval) {
 			return

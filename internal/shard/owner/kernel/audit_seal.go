@@ -51,7 +51,7 @@ func (s *auditSealer) enterTerm(l Leader) error {
 
 // needsAuditSeal reports whether beginProposal must precede command, whose Version is set.
 func needsAuditSeal(command *catalog.Command) bool {
-	return command.Version >= model.ClusterVersion5 && (command.Audit != nil || command.Expire || command.PinRebuild != nil)
+	return command.Version >= model.ClusterVersion5 && (command.Audit != nil || command.Expire || command.DeleteNamespace != nil || command.PinRebuild != nil)
 }
 
 // beginProposal sets command.SealAudit. Unless it fails, the caller calls endProposal after the proposal.

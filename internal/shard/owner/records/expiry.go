@@ -5,13 +5,14 @@ import (
 	"log/slog"
 	"time"
 
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/support/failpoint"
 )
 
 // startExpiry deletes repositories and rows whose time has passed, and continues the collection of
-// extents. Unlike startMaintenance it calls no other shard, so an unavailable one cannot delay it.
+// extents and the count of the usage. Unlike startMaintenance it calls no other shard, so an unavailable one cannot delay it.
 func (s *shardState) startExpiry() {
 	s.service.StartLeaderLoop(s.Shard, "expiry", &s.expirySignal, func(l Leader) (time.Duration, error) {
 		if _, err := l.ReadClock(); err != nil {
@@ -21,7 +22,10 @@ func (s *shardState) startExpiry() {
 		s.expiryCheckTime.Store(l.GetEarliestTime() + l.GetIdleInterval().Milliseconds())
 		interval, err := l.ExpireRows()
 		s.expiryCheckTime.Store(l.GetEarliestTime() + interval.Milliseconds())
-		if isDue, _ := replica.QueryCatalog(s.Replica, (*catalog.Catalog).NeedsCollection); isDue && err == nil {
+		isDue, _ := replica.QueryCatalog(s.Replica, func(c *catalog.Catalog) bool {
+			return c.NeedsCollection() || l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5 && c.HasUncountedRecords()
+		})
+		if isDue && err == nil {
 			_, err = l.Propose(&catalog.Command{Collect: true})
 			return 0, err
 		}

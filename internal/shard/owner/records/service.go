@@ -62,13 +62,14 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	kernel.Handle(s.Feature, shardapi.GetBaseIndex, Leader.getBaseIndex)
 	kernel.Handle(s.Feature, shardapi.Resolve, Leader.resolveAttempt)
 	kernel.Handle(s.Feature, shardapi.AppendAudit, Leader.appendAudit)
-	kernel.Handle(s.Feature, shardapi.GetUsage, Leader.getUsage)
 	kernel.Handle(s.Feature, shardapi.CheckToken, Leader.checkToken)
 	kernel.Handle(s.Feature, shardapi.RecordPushGrants, Leader.recordPushGrants)
 	kernel.Handle(s.Feature, shardapi.RevokeToken, Leader.revokeToken)
 	kernel.Handle(s.Feature, shardapi.IdempotencyRecord, Leader.ExchangeIdempotencyRecord)
 	s.handleAuditReads(host)
 	s.handleListCalls(host)
+	s.handleUsageCalls(host)
+	shardapi.DeleteNamespace.Handle(s.Config.Network.Mux(), s.deleteNamespace)
 }
 
 func (s *shardState) OnCollectionDue() { s.expirySignal.Notify() }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
@@ -14,37 +15,50 @@ import (
 	"gitfleet/internal/support/scheduler"
 )
 
-const (
-	usagePageSize = 256
-	// usageRecordCost estimates the CPU time of decoding a record, reading its extents and one stat call.
-	usageRecordCost = 10 * time.Microsecond
-)
+// usageRecordCost estimates the CPU time of decoding a record and reading its extents.
+const usageRecordCost = 10 * time.Microsecond
 
-func (l Leader) getUsage(ctx context.Context, call *shardapi.UsageCall) (*shardapi.Usage, error) {
-	if err := l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error { return kernel.CheckTokenAndFamily(c, call.Token, call.TokenFamily) }); err != nil {
+func (s *Service) handleUsageCalls(host *multiraft.Host) {
+	mux := s.Config.Network.Mux()
+	shardapi.GetUsage.Handle(mux, func(ctx context.Context, call *shardapi.UsageCall) (*shardapi.Usage, error) {
+		return s.getUsage(ctx, host, []model.ShardID{call.Shard}, call)
+	})
+	shardapi.GetUsageOfShards.Handle(mux, func(ctx context.Context, call *shardapi.UsageCall) (*shardapi.Usage, error) {
+		return s.getUsage(ctx, host, call.Shards, call)
+	})
+}
+
+func (s *Service) getUsage(ctx context.Context, host *multiraft.Host, shards []model.ShardID, call *shardapi.UsageCall) (*shardapi.Usage, error) {
+	set, err := s.ConfirmShards(ctx, host, shards)
+	if err != nil {
 		return nil, err
 	}
-	usage := new(shardapi.Usage)
-	byPhase := map[model.Phase]*shardapi.PhaseUsage{model.Live: &usage.Live, model.Restorable: &usage.Restorable, model.Deleted: &usage.DeletedAncestors, model.Importing: &usage.DeletedAncestors}
-	for scan := catalog.NewNamespaceScan(call.Namespace); !scan.IsComplete(); {
-		page, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) []*model.Repository { return scan.ReadPage(c, usagePageSize) })
-		if err := cmp.Or(err, ctx.Err()); err != nil {
+	total := new(shardapi.Usage)
+	for index := range set.Leaders {
+		usage, position, err := readUsage(ctx, &set.Leaders[index], call)
+		if err != nil {
 			return nil, err
 		}
-		if len(page) == usagePageSize {
-			if err := limiter.Get().WaitForCPU(ctx, scheduler.NewKey(call.Namespace+"/"), usagePageSize*usageRecordCost); err != nil {
-				return nil, err
-			}
-		}
-		for _, repository := range page {
-			diskBytes, err := l.Replica.MeasureDiskBytes(repository)
-			if err != nil {
-				return nil, err
-			}
-			if total := byPhase[repository.Phase]; total != nil {
-				total.Add(shardapi.PhaseUsage{RepoCount: 1, DiskBytes: diskBytes})
-			}
+		if total.AddCounters(usage); call.ListsPositions && usage.Live.RepoCount > 0 {
+			total.Positions = append(total.Positions, position)
 		}
 	}
-	return usage, nil
+	return total, nil
+}
+
+// readUsage reads the counters of a shard, and during an upgrade the records that they do not include yet.
+func readUsage(ctx context.Context, l *kernel.Leader, call *shardapi.UsageCall) (usage model.Usage, position shardapi.ShardPosition, err error) {
+	var afterID *model.RepoID
+	err = l.Replica.ViewCatalog(func(c *catalog.Catalog) error {
+		position = shardapi.ShardPosition{Shard: l.ShardID, Epoch: c.GetPinRebuild().Epoch, Index: c.GetAppliedIndex()}
+		usage, afterID = c.GetCountedUsage(call.Namespace)
+		return kernel.CheckTokenAndFamily(c, call.Token, call.TokenFamily)
+	})
+	for err == nil && afterID != nil {
+		afterID, err = replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) *model.RepoID { return c.ReadUncountedUsage(call.Namespace, *afterID, &usage) })
+		if afterID != nil {
+			err = cmp.Or(err, limiter.Get().WaitForCPU(ctx, scheduler.NewKey(call.Namespace+"/"), catalog.UsagePageSize*usageRecordCost))
+		}
+	}
+	return usage, position, err
 }
