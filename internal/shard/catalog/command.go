@@ -244,6 +244,8 @@ type Revocation struct {
 	// KeepsDerived and FailsIfKept need cluster version 3. FailsIfKept refuses a token that was revoked with KeepsDerived.
 	KeepsDerived bool `msg:"k,omitempty"`
 	FailsIfKept  bool `msg:"f,omitempty"`
+	// IncludesFamily, from cluster version 5, also revokes the FamilyID of a namespace token.
+	IncludesFamily bool `msg:"m,omitempty"`
 }
 
 // TokenIssuance records that the repository token Issuer obtained the token Derived by a fork.

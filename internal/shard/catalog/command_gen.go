@@ -4805,8 +4805,8 @@ func (z Restore) Msgsize() (s int) {
 func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.KeepsDerived == false {
 		zb0001Len--
@@ -4815,6 +4815,10 @@ func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.FailsIfKept == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.IncludesFamily == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4840,6 +4844,11 @@ func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "f"
 			o = append(o, 0xa1, 0x66)
 			o = msgp.AppendBool(o, z.FailsIfKept)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "m"
+			o = append(o, 0xa1, 0x6d)
+			o = msgp.AppendBool(o, z.IncludesFamily)
 		}
 	}
 	return
@@ -4887,6 +4896,12 @@ func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FailsIfKept")
 				return
 			}
+		case "m":
+			z.IncludesFamily, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncludesFamily")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4901,7 +4916,7 @@ func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Revocation) Msgsize() (s int) {
-	s = 1 + 2 + z.Token.Msgsize() + 2 + msgp.Int64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize
+	s = 1 + 2 + z.Token.Msgsize() + 2 + msgp.Int64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize
 	return
 }
 

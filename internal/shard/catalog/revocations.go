@@ -10,6 +10,9 @@ import (
 const keptDerivedTokens numberRow = 1
 
 func (c *Catalog) revokeToken(revocation *Revocation) error {
+	if revocation.IncludesFamily {
+		_ = c.revokeToken(&Revocation{Token: revocation.Token.FamilyID(), ExpiresAt: revocation.ExpiresAt}) // Only FailsIfKept fails.
+	}
 	key := revocationTable + string(revocation.Token[:])
 	if stored := getRow[numberRow](&c.overlay, key); stored != nil {
 		if revocation.FailsIfKept && *stored == keptDerivedTokens {

@@ -15,6 +15,9 @@ const (
 	retiredIndexKey        = "V" // -> numberRow (unused); present once retiredTable is maintained
 	lastExpiryKey          = "X" // -> lastExpiryRow; only release 06eae7c reads it
 	outboxIndexKey         = "O" // -> numberRow (the last index of an event that exceeded its log index)
+	usageProgressKey       = "W" // -> model.RepoID (the last that usageTable includes)
+	usageTable             = "U" // namespace -> model.Usage
+	deletionJobTable       = "N" // key of the request -> DeletionProgress
 	attemptLogKey          = "a" // -> attemptLog
 	auditSealKey           = "S" // -> numberRow (see GetAuditSeal)
 	auditReservationKey    = "R" // -> numberRow (see GetAuditReservation)

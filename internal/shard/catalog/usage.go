@@ -10,12 +10,6 @@ import (
 // From cluster version 5, usageTable has the sum of computeUsage over each namespace's records. A shard with older
 // records adds them in the order of their ids, a page with each command. See journal/design/large-namespaces.md.
 
-const (
-	usageProgressKey = "W" // -> model.RepoID (the last that usageTable includes)
-	usageTable       = "U" // namespace -> model.Usage
-	deletionJobTable = "N" // key of the request -> DeletionProgress
-)
-
 // UsagePageSize bounds the records that one command or one ReadUncountedUsage counts.
 const UsagePageSize = 256
 

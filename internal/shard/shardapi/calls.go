@@ -162,9 +162,10 @@ type RevokeCall struct {
 	Shard     model.ShardID
 	Token     model.TokenID
 	ExpiresAt int64
-	// KeepsDerived and FailsIfKept are those of catalog.Revocation.
-	KeepsDerived bool `msg:",omitempty"`
-	FailsIfKept  bool `msg:",omitempty"`
+	// KeepsDerived, FailsIfKept and IncludesFamily are those of catalog.Revocation.
+	KeepsDerived   bool `msg:",omitempty"`
+	FailsIfKept    bool `msg:",omitempty"`
+	IncludesFamily bool `msg:",omitempty"`
 	// Audit is stored only by AuditShard.
 	Audit      *model.AuditRecord `msg:",omitempty"`
 	AuditShard model.ShardID      `msg:",omitempty"`

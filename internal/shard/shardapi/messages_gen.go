@@ -5629,8 +5629,8 @@ func (z *ResolveCall) Msgsize() (s int) {
 func (z *RevokeCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.KeepsDerived == false {
 		zb0001Len--
@@ -5640,9 +5640,13 @@ func (z *RevokeCall) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Audit == nil {
+	if z.IncludesFamily == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5677,6 +5681,11 @@ func (z *RevokeCall) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.FailsIfKept)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "IncludesFamily"
+			o = append(o, 0xae, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
+			o = msgp.AppendBool(o, z.IncludesFamily)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -5748,6 +5757,12 @@ func (z *RevokeCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FailsIfKept")
 				return
 			}
+		case "IncludesFamily":
+			z.IncludesFamily, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncludesFamily")
+				return
+			}
 		case "Audit":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -5785,7 +5800,7 @@ func (z *RevokeCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RevokeCall) Msgsize() (s int) {
-	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Token.Msgsize() + 10 + msgp.Int64Size + 13 + msgp.BoolSize + 12 + msgp.BoolSize + 6
+	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Token.Msgsize() + 10 + msgp.Int64Size + 13 + msgp.BoolSize + 12 + msgp.BoolSize + 15 + msgp.BoolSize + 6
 	if z.Audit == nil {
 		s += msgp.NilSize
 	} else {

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// After deletionDuration, a call starts no further page.
+	// A call starts no page later than deletionDuration after its first deletion. So each request makes progress,
+	// however many protected repositories it has to skip first.
 	deletionDuration    = 5 * time.Second
 	deletionConcurrency = 16
 	// deletionRecordCost estimates the CPU time that three replicas spend on one deleted repository.
@@ -32,15 +33,16 @@ func (s *Service) deleteNamespace(ctx context.Context, call *shardapi.DeletionCa
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, deletionDuration)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	startTimeout := sync.OnceFunc(func() { time.AfterFunc(deletionDuration, cancel) })
 	total := new(shardapi.DeletionResult)
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(deletionConcurrency)
 	for index, l := range leaders {
 		group.Go(func() error {
-			progress, err := l.runDeletion(ctx, call, call.Positions[index])
+			progress, err := l.runDeletion(ctx, call, call.Positions[index], startTimeout)
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.Add(shardapi.DeletionResult{DeletedCount: progress.DeletedCount, SkippedCount: progress.SkippedCount, HasMore: !progress.IsComplete})
@@ -52,7 +54,7 @@ func (s *Service) deleteNamespace(ctx context.Context, call *shardapi.DeletionCa
 
 // runDeletion proposes pages until the job is complete or ctx has ended. It needs no confirmed read, because
 // a completion is final, and a stale state only asks for another request.
-func (l Leader) runDeletion(ctx context.Context, call *shardapi.DeletionCall, position shardapi.ShardPosition) (progress catalog.DeletionProgress, err error) {
+func (l Leader) runDeletion(ctx context.Context, call *shardapi.DeletionCall, position shardapi.ShardPosition, onDeletion func()) (progress catalog.DeletionProgress, err error) {
 	job := &catalog.NamespaceDeletion{Key: call.Key, Namespace: call.Namespace, Epoch: position.Epoch, MaxLiveIndex: position.Index, Audit: call.Target.Audit}
 	var restoreWindow int64
 	if !call.Purges {
@@ -79,6 +81,7 @@ func (l Leader) runDeletion(ctx context.Context, call *shardapi.DeletionCall, po
 			return progress, err
 		}
 		for _, repository := range outcome.Expired {
+			onDeletion()
 			if restoreWindow > 0 && repository.State.Seq > 0 {
 				l.Config.Workers.Evict(repository.State.ID) // Collection would do that only after the window.
 			}

@@ -11,7 +11,7 @@ import (
 const DerivedTokenPageSize = 1024
 
 func (l Leader) revokeToken(ctx context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
-	revocation := &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt, KeepsDerived: call.KeepsDerived, FailsIfKept: call.FailsIfKept}
+	revocation := &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt, KeepsDerived: call.KeepsDerived, FailsIfKept: call.FailsIfKept, IncludesFamily: call.IncludesFamily}
 	command := &catalog.Command{Revoke: revocation}
 	if call.AuditShard == l.ShardID {
 		command.Audit = call.Audit
