@@ -63,6 +63,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Checking the result of a rewrite](design/integrity-checks.md)
 - [Landing by merge](design/landing-by-merge.md)
 - [Landing without retries](design/landing.md)
+- [Namespaces of millions of repositories](design/large-namespaces.md)
 - [Large pushes beside small ones](design/large-push-pacing.md)
 - [Distributing the layers of a moving parent](design/layer-distribution.md)
 - [Git LFS objects as pack entries](design/lfs.md)
