@@ -151,6 +151,7 @@ func (c *Client) planCluster(descriptions []*description, shardCount int) (*plan
 	}
 	initial := plan.NewMap(model.NewClusterID(version), nodes, shardCount)
 	initial.ClusterVersion, initial.Retirements = version, expireUnrecordedKeys(descriptions)
+	initial.AddSystemVoters()
 	return initial, nil
 }
 

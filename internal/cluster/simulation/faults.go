@@ -29,7 +29,7 @@ type faultState struct {
 func (s *simulation) startFaults() {
 	kinds := []func(*node){s.crashNode, s.crashCluster, s.restartGracefully, s.pauseNode, s.partitionNetwork,
 		s.isolateNode, s.failDisk, s.emptyDisk, s.rollBackDisk, s.corruptLog, s.loseCheckpoint,
-		s.declareUnhealthy, s.removeUnreachableNode, s.removeBesideStaleDisk}
+		s.declareUnhealthy, s.removeUnreachableNode, s.removeBesideStaleDisk, s.restartAllButOne}
 	s.random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	s.faults = faultState{isEnabled: true, kinds: kinds[:2+s.random.IntN(len(kinds)-1)], images: map[*node][]*disk{},
 		meanDuration: drawElement(s, 200*time.Millisecond, time.Second, 3*time.Second), triggerRate: drawElement(s, 0, 0.1, 0.4)}
@@ -88,6 +88,18 @@ func (s *simulation) crashCluster(*node) {
 	for _, n := range s.nodes {
 		s.crashNode(n)
 		s.schedule(s.drawDelay(100*time.Millisecond), func() { s.startProcess(n) })
+	}
+}
+
+// restartAllButOne makes five voters resume without the report of n, which keeps what a rolled-back disk has promised to it.
+func (s *simulation) restartAllButOne(n *node) {
+	s.recordEvent("restart_all_but_one", n)
+	s.disconnectNode(n, 2*time.Second+s.drawFaultDuration())
+	others := slices.DeleteFunc(slices.Clone(s.nodes), func(other *node) bool { return other == n })
+	s.rollBackDisk(drawElement(s, others...))
+	for _, other := range others {
+		s.crashNode(other)
+		s.schedule(s.drawDelay(100*time.Millisecond), func() { s.startProcess(other) })
 	}
 }
 

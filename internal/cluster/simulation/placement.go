@@ -28,6 +28,7 @@ func (s *simulation) startCluster(nodeCount int, meanSyncLatency time.Duration) 
 	}
 	s.placement = plan.NewMap("simulation", records, dataShardCount)
 	s.placement.ClusterVersion = model.SupportedClusterVersion
+	s.placement.AddSystemVoters()
 	for _, n := range s.nodes {
 		n.placement = s.placement
 		s.startProcess(n)

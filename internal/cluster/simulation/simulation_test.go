@@ -52,7 +52,7 @@ func TestRun_keepsPromises(t *testing.T) {
 	for _, name := range strings.Fields(`push fetch fork resolve abort_fork unpin purge checkpoint snapshot
 		add_learner promote remove_replica transfer_leadership destroy crash crash_cluster hand_over pause
 		drop_link hold_link fail_disk empty_disk roll_back_disk corrupt_log lose_checkpoint
-		demote unhealthy remove_node remove_beside_stale_disk lose_machine relay break_link sleep reuse_base lane`) {
+		demote unhealthy remove_node remove_beside_stale_disk restart_all_but_one lose_machine relay break_link sleep reuse_base lane`) {
 		require.Positive(t, totals[name], "no history contains %s", name)
 	}
 }

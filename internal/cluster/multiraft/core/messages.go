@@ -29,6 +29,8 @@ const (
 	// messageLivenessQuery and messageLivenessReport, from cluster version 4: a node id. The report says that the sender hears that node.
 	messageLivenessQuery
 	messageLivenessReport
+	// messageReportRequestInTerm, from cluster version 5: reportRequest.minTerm, and the fields of messageReportRequest.
+	messageReportRequestInTerm
 )
 
 // dispatchMessage decodes and handles the next message of a batch.
@@ -67,7 +69,11 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 			r.handleReadResponse(from.id, term, round)
 		}
 	case messageReportRequest:
-		if request := d.readReportRequest(); d.err == nil {
+		if request := d.readReportRequest(0); d.err == nil {
+			n.handleReportRequest(from.id, shard, request)
+		}
+	case messageReportRequestInTerm:
+		if request := d.readReportRequest(d.readInteger()); d.err == nil {
 			n.handleReportRequest(from.id, shard, request)
 		}
 	case messageReport:

@@ -105,9 +105,10 @@ func (r *Replica) routeResponse(response *raftpb.Message) {
 		r.stepRaft(response)
 		return
 	case raftpb.MsgPreVoteResp:
-		r.observeOwnVote(response)
-		r.deliverResponse(response) // A pre-vote promises nothing.
-		return
+		if r.observeOwnVote(response); r.log.isTermDurable() { // A pre-vote promises only the term.
+			r.deliverResponse(response)
+			return
+		}
 	case raftpb.MsgVoteResp:
 		r.observeOwnVote(response)
 	case raftpb.MsgAppResp:

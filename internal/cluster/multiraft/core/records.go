@@ -97,6 +97,7 @@ func (r *Replay) AddRecord(location wal.Location, record []byte) error {
 	case recordState:
 		log := r.getLog(shard)
 		log.term, log.vote = d.readInteger(), d.readInteger()
+		log.writtenTerm = log.term
 		if committed := d.readEntryID(); log.hasEntry(committed) {
 			log.commit = max(log.commit, committed.index)
 		}

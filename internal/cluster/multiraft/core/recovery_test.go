@@ -199,7 +199,7 @@ func TestRecovery_acceptsTheWordOfALeaderOnlyForALearnerAndAfterConfirmation(t *
 func TestRecovery_fencesTheElectionOfAFormerVoter(t *testing.T) {
 	g, former, recovering, voter := startThreeVoters(t)
 	last := voter.log.getLast()
-	voter.node.handleReportRequest(recovering.id, testShard, reportRequest{1, entryID{last.index + 2, last.term}, []model.NodeID{recovering.id, voter.id}})
+	voter.node.handleReportRequest(recovering.id, testShard, reportRequest{1, entryID{last.index + 2, last.term}, []model.NodeID{recovering.id, voter.id}, 0})
 	g.runUntilIdle()
 	require.False(t, former.requestVote(voter, voter.log.term+1, last))
 	require.True(t, recovering.requestVote(voter, voter.log.term+1, last))

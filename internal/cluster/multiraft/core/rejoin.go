@@ -18,7 +18,7 @@ import (
 //
 // Recovery ends when its own log reaches the floor. A replica that is not a voter has no promise
 // that still counts, so the word of a confirmed leader is enough for it; that lets a learner join
-// while a voter is down.
+// while a voter is down. omitted_report.go has the rule for five voters.
 type rejoin struct {
 	// request has been sent since startTick. It is replaced whenever newer voters become known.
 	request   reportRequest
@@ -46,12 +46,12 @@ type rejoin struct {
 func (r *Replica) startRejoin() {
 	r.stopRaft()
 	r.rejoin = &rejoin{reports: map[model.NodeID]report{}}
-	r.renewRequest()
+	r.renewRequest(0)
 }
 
-func (r *Replica) renewRequest() {
+func (r *Replica) renewRequest(minTerm uint64) {
 	newest, _ := r.findVoters()
-	r.rejoin.request = reportRequest{r.node.random.Uint64() | 1, newest.committed, newest.voters}
+	r.rejoin.request = reportRequest{r.node.random.Uint64() | 1, newest.committed, newest.voters, minTerm}
 	r.rejoin.startTick = r.node.now
 	r.requestReports(true)
 }
@@ -109,8 +109,7 @@ func (r *Replica) requestReports(isRefresh bool) {
 	slices.Sort(nodes)
 	for _, node := range slices.Compact(nodes) {
 		if node != r.node.config.Self && (isRefresh || !r.hasReported(node)) {
-			p := r.node.addMessage(node, messageReportRequest, r.shard)
-			p.batch = appendReportRequest(p.batch, r.rejoin.request)
+			r.sendReportRequest(node)
 		}
 	}
 }
@@ -174,7 +173,7 @@ func (r *Replica) computeFloor(voters []model.NodeID) (floor entryID) {
 func (r *Replica) evaluateReports() {
 	newest, required := r.findVoters()
 	if r.rejoin.request.committed = newest.committed; !slices.Equal(newest.voters, r.rejoin.request.voters) {
-		r.renewRequest()
+		r.renewRequest(0)
 	}
 	floor, missing := r.computeFloor(newest.voters), slices.DeleteFunc(slices.Clone(required), r.hasReported)
 	hasLostCommit := r.rejoin.isForced && r.isCommitMissingFromVoters(newest, floor)
@@ -190,6 +189,8 @@ func (r *Replica) evaluateReports() {
 		r.proceedByForce(missing, newest, floor, hasLostCommit)
 	case len(missing) == 1 && slices.Contains(r.rejoin.exempted, missing[0]) && r.node.now-r.rejoin.startTick >= peerTimeoutTicks:
 		r.proceedWithout(missing[0], newest, floor)
+	case r.canOmitReport(missing, newest):
+		r.rejoinWithoutReport(missing[0], required, newest)
 	}
 }
 

@@ -217,6 +217,7 @@ func (r *Replica) handleRaftMessage(message *raftpb.Message) {
 		if r.processReady(); r.raft == nil || !r.acceptElectionMessage(message) {
 			return
 		}
+		r.enterTermBeforePreVote(message)
 	}
 	isOutputDeferred := message.GetType() == raftpb.MsgApp && isDeferred(message) && (!r.isStepped || r.isOutputDeferred)
 	r.stepRaft(message)

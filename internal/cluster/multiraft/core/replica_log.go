@@ -42,6 +42,8 @@ type replicaLog struct {
 	cacheBytes int
 	// writtenOffset is the end of the replica's last record.
 	writtenOffset uint64
+	// writtenTermOffset is the end of the first record with writtenTerm.
+	writtenTerm, writtenTermOffset uint64
 	// readError is the first failure to read an entry back.
 	readError error
 }
@@ -81,6 +83,10 @@ func (l *replicaLog) getMembership(index uint64) membership {
 }
 
 func (l *replicaLog) isDurable() bool { return l.writtenOffset <= l.shared.syncedOffset }
+
+func (l *replicaLog) isTermDurable() bool {
+	return l.isDurable() || l.writtenTerm == l.term && l.writtenTermOffset <= l.shared.syncedOffset
+}
 
 // indexEntry makes record the last entry.
 func (l *replicaLog) indexEntry(record *entryRecord, location wal.Location) error {
@@ -153,6 +159,9 @@ func (l *replicaLog) readEntry(index uint64) *raftpb.Entry {
 func (l *replicaLog) writeState() {
 	header := l.shared.beginRecord(recordState, l.shard)
 	l.writeRecord(appendIntegers(header, l.term, l.vote, l.commit, l.getTerm(l.commit)), nil)
+	if l.writtenTerm != l.term {
+		l.writtenTerm, l.writtenTermOffset = l.term, l.writtenOffset
+	}
 }
 
 // writeReset drops every entry and continues the log after base.

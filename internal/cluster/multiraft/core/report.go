@@ -13,14 +13,26 @@ type reportRequest struct {
 	// effect there.
 	committed entryID
 	voters    []model.NodeID
+	// minTerm is 0, or the term that the receiver stores before it answers.
+	minTerm uint64
+}
+
+func (r *Replica) sendReportRequest(to model.NodeID) {
+	var p *peer
+	if minTerm := r.rejoin.request.minTerm; minTerm != 0 {
+		p = r.node.addMessage(to, messageReportRequestInTerm, r.shard, minTerm)
+	} else {
+		p = r.node.addMessage(to, messageReportRequest, r.shard)
+	}
+	p.batch = appendReportRequest(p.batch, r.rejoin.request)
 }
 
 func appendReportRequest(buffer []byte, r reportRequest) []byte {
 	return appendNodes(appendIntegers(buffer, r.nonce, r.committed.index, r.committed.term), r.voters)
 }
 
-func (d *decoder) readReportRequest() reportRequest {
-	return reportRequest{d.readInteger(), d.readEntryID(), d.readNodes()}
+func (d *decoder) readReportRequest(minTerm uint64) reportRequest {
+	return reportRequest{d.readInteger(), d.readEntryID(), d.readNodes(), minTerm}
 }
 
 // report is what a node tells a recovering replica about its own replica of the group.
@@ -94,7 +106,7 @@ type reportSender struct {
 
 func (n *Node) handleReportRequest(from model.NodeID, shard model.ShardID, request reportRequest) {
 	r := n.replicasByShard[shard]
-	if r != nil && r.isRewriting() {
+	if r != nil && (r.isRewriting() || !r.storeMinTerm(request.minTerm)) {
 		return
 	}
 	// The indexes of an earlier epoch say nothing about this one.

@@ -14,19 +14,19 @@ const balanceTolerance = 0.05
 type planner struct {
 	*layout
 	moveBudget
-	shards        []Shard
-	waitingShards map[model.ShardID]bool
-	storesFormer  bool
+	shards            []Shard
+	waitingShards     map[model.ShardID]bool
+	isClusterVersion5 bool
 }
 
 // PlanMoves returns the shard records that should change next; none if m is balanced or if
 // further changes must wait for running moves. In order of priority it restores three
-// replicas, empties full and draining nodes, separates zones, returns shards to their former nodes, and balances
+// replicas, resizes the system shard, empties full and draining nodes, separates zones, returns shards to their former nodes, and balances
 // replicas and preferred leaders. It stays within the moveBudget of maxMovesPerNode, in which waitingShards do not count.
 func PlanMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool) []Shard {
 	p := &planner{
 		layout: newLayout(m.Nodes, len(m.Shards)), shards: slices.Clone(m.Shards), waitingShards: waitingShards,
-		storesFormer: m.ClusterVersion >= model.ClusterVersion5,
+		isClusterVersion5: m.ClusterVersion >= model.ClusterVersion5,
 	}
 	for i := range p.shards {
 		p.setReplicas(p.shards[i].ID, p.getMembers(p.shards[i].Replicas))
@@ -36,6 +36,7 @@ func PlanMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool
 	for _, shard := range p.listShardsToRepair() {
 		p.repairShard(shard)
 	}
+	p.resizeSystemShard()
 	for _, planShard := range []func(*Shard){p.leaveFullDisks, p.drainShard, p.separateZones, p.returnShard, p.moveLeaderOffMaintenance} {
 		for i := range p.shards {
 			planShard(&p.shards[i])
@@ -269,7 +270,7 @@ func (p *planner) startMove(shard *Shard, source, destination *member) {
 	if source == nil {
 		replicas = append(replicas, destination)
 	} else {
-		if p.storesFormer && source.Liveness == Dead && !slices.Contains(shard.Joining, source.ID) {
+		if p.isClusterVersion5 && source.Liveness == Dead && !slices.Contains(shard.Joining, source.ID) {
 			shard.Former = source.ID
 		}
 		// A joining source may already have been promoted, so it too is listed as leaving.

@@ -80,6 +80,9 @@ func summarizeMap(m *Map) summary {
 		replicas := l.getMembers(shard.Replicas)
 		l.setReplicas(shard.ID, replicas)
 		for _, replica := range replicas {
+			if len(replicas) > ReplicationFactor {
+				break // TestPlanMoves_systemShardSurvivesAZone covers it.
+			}
 			s.zoneConflictCount += replica.countZoneConflicts(replicas, replica)
 		}
 	}
@@ -136,7 +139,11 @@ func TestPlanMoves_randomMembershipChangesConverge(t *testing.T) {
 		}
 		m, _ = runPlanner(t, updateNodes(m, createNodes(len(m.Nodes), 3, zoneCount)...))
 		for _, shard := range m.Shards {
-			require.Len(t, shard.Replicas, ReplicationFactor)
+			if eligibleCount := len(summarizeMap(m).replicaCounts); shard.ID != model.SystemShard || eligibleCount == ReplicationFactor {
+				require.Len(t, shard.Replicas, ReplicationFactor)
+			} else if eligibleCount >= SystemVoterCount {
+				require.Len(t, shard.Replicas, SystemVoterCount)
+			}
 			require.True(t, shard.Former == 0 || m.GetNode(shard.Former).Liveness == Dead)
 			for _, node := range shard.Replicas {
 				require.True(t, m.GetNode(node).IsEligible())

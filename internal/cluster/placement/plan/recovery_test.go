@@ -30,6 +30,7 @@ func TestPlanMoves_givesAReturningNodeItsFormerShards(t *testing.T) {
 	for _, size := range []struct{ nodeCount, zoneCount, shardCount int }{{4, 0, 48}, {12, 3, 200}, {60, 0, 1000}, {4, 0, 2000}} {
 		initial := NewMap("test", createNodes(0, size.nodeCount, size.zoneCount), size.shardCount)
 		initial.ClusterVersion = model.ClusterVersion5
+		initial.AddSystemVoters()
 		node := initial.Nodes[1]
 		m, _ := runPlanner(t, setLiveness(initial, Dead, node))
 		require.Equal(t, initial.CountReplicas()[node.ID], countFormers(m))

@@ -1,0 +1,43 @@
+package plan
+
+import (
+	"slices"
+
+	"gitfleet/internal/model"
+)
+
+// SystemVoterCount is the number of voters of the system shard in a cluster of that size or more, from cluster version 5.
+// Every repair needs that shard, so it has to survive the loss of two nodes.
+const SystemVoterCount = 5
+
+// resizeSystemShard gives the system shard SystemVoterCount replicas if that many nodes can hold one. It drops a replica beyond
+// ReplicationFactor that has to leave if no node can replace it, so that a drain or a removal ends.
+func (p *planner) resizeSystemShard() {
+	shard := &p.shards[model.SystemShard]
+	hasSpareNode := func() bool {
+		return p.findLowestCost(p.replicas[shard.ID], 0, func(*member) int { return 0 }) != nil
+	}
+	for _, replica := range p.replicas[shard.ID] {
+		if len(shard.Replicas) > ReplicationFactor && (p.needsRepair(shard, replica) || replica.Draining) && !hasSpareNode() &&
+			(shard.IsMoving() || p.canSend(shard)) {
+			p.addToMoveCounts(shard, -1)
+			shard.Replicas, shard.Joining = subtractNodes(shard.Replicas, replica.ID), subtractNodes(shard.Joining, replica.ID)
+			shard.Leaving = append(slices.Clone(shard.Leaving), replica.ID)
+			p.setReplicas(shard.ID, p.getMembers(shard.Replicas))
+			p.addToMoveCounts(shard, +1)
+		}
+	}
+	eligible := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !m.IsEligible() })
+	if p.isClusterVersion5 && len(eligible) >= SystemVoterCount && p.isStable(shard) {
+		for range SystemVoterCount - len(shard.Replicas) {
+			p.replaceReplica(shard, nil)
+		}
+	}
+}
+
+// AddSystemVoters gives the system shard of a result of NewMap the voters that its ClusterVersion allows.
+func (m *Map) AddSystemVoters() {
+	if changed := PlanMoves(m, 2*SystemVoterCount, nil); len(changed) > 0 && changed[0].ID == model.SystemShard {
+		m.Shards[model.SystemShard].Replicas = changed[0].Replicas
+	}
+}

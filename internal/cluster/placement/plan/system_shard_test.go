@@ -1,0 +1,42 @@
+package plan
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+)
+
+func TestPlanMoves_resizesTheSystemShard(t *testing.T) {
+	m := NewMap("test", createNodes(0, 5, 0), 20)
+	requireVoterCount := func(expected int, changed ...Node) {
+		t.Helper()
+		m, _ = runPlanner(t, updateNodes(m, changed...))
+		require.Len(t, m.Shards[model.SystemShard].Replicas, expected)
+	}
+	requireVoterCount(3)
+	m.ClusterVersion = model.ClusterVersion5
+	requireVoterCount(5)
+	drained, dead := m.Nodes[0], m.Nodes[1]
+	drained.Draining, dead.Liveness, dead.DeferralEnd = true, Dead, 1
+	requireVoterCount(4, drained, dead)
+	dead.DeferralEnd = 0
+	requireVoterCount(3, dead)
+	require.Zero(t, m.CountReplicas()[drained.ID]+m.CountReplicas()[dead.ID])
+	requireVoterCount(3, createNodes(5, 1, 0)...)
+	requireVoterCount(5, createNodes(6, 1, 0)...)
+}
+
+func TestPlanMoves_systemShardSurvivesAZone(t *testing.T) {
+	for _, nodeCount := range []int{5, 6, 30} {
+		m := NewMap("test", createNodes(0, nodeCount, 3), 100)
+		m.ClusterVersion = model.ClusterVersion5
+		m.AddSystemVoters()
+		voterCounts := map[string]int{}
+		for _, voter := range m.Shards[model.SystemShard].Replicas {
+			voterCounts[m.GetNode(voter).Zone]++
+		}
+		require.ElementsMatch(t, []int{2, 2, 1}, []int{voterCounts["z0"], voterCounts["z1"], voterCounts["z2"]})
+	}
+}
