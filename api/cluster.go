@@ -44,6 +44,8 @@ type Cluster struct {
 	Recovery          Recovery `json:"recovery"`
 	// UnhealthyShards lists up to 100 shards: leaderless ones, then unknown ones, then under-replicated ones.
 	UnhealthyShards []UnhealthyShard `json:"unhealthy_shards"`
+	// WaitingShards is nil unless shards stay leaderless until an operator acts.
+	WaitingShards *WaitingShards `json:"waiting_shards,omitempty"`
 	// RecoveryID is that of the last command that has banned disks. See RecoveryIDHeader.
 	RecoveryID string `json:"recovery_id,omitempty"`
 	// Keys lists the keys of the nodes' secret files.
@@ -71,6 +73,15 @@ type Node struct {
 	Fault string `json:"fault,omitempty"`
 	// SecretFileError says why the node ignores the current content of its secret file.
 	SecretFileError string `json:"secret_file_error,omitempty"`
+}
+
+// WaitingShards describes the shards that cannot elect a leader without nodes that do not run.
+type WaitingShards struct {
+	ShardCount int `json:"shard_count"`
+	// Starting MissingNodes resumes the shards without any loss.
+	MissingNodes []string `json:"missing_nodes"`
+	// ResumeCommand resumes them if the disks of MissingNodes are lost, and gives up the writes that only those had.
+	ResumeCommand string `json:"resume_command"`
 }
 
 // Recovery is the progress of re-replication and rebalancing.

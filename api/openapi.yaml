@@ -1101,6 +1101,7 @@ components:
         under_replicated_shards: { type: integer, description: "Shards without three confirmed full copies, including the leaderless and unknown ones." }
         replication_factor: { type: integer }
         recovery: { $ref: "#/components/schemas/Recovery" }
+        waiting_shards: { $ref: "#/components/schemas/WaitingShards" }
         recovery_id: { type: string, description: "The id of the last command that has banned disks." }
         unhealthy_shards: { type: array, items: { $ref: "#/components/schemas/UnhealthyShard" } }
         keys: { type: array, nullable: true, items: { $ref: "#/components/schemas/Key" } }
@@ -1132,6 +1133,15 @@ components:
         repair_deferred_until: { type: string, format: date-time, description: "Present during a maintenance, and for a node of a lost zone." }
         fault: { type: string, description: "Present if the node runs but refuses requests, because its disk or its workers make no progress. Its state is down or dead." }
         secret_file_error: { type: string, description: Present if the node ignores the current content of its secret file. }
+    WaitingShards:
+      type: object
+      description: Present while shards cannot elect a leader without nodes that do not run.
+      additionalProperties: false
+      required: [shard_count, missing_nodes, resume_command]
+      properties:
+        shard_count: { type: integer }
+        missing_nodes: { type: array, items: { type: string }, description: Starting them resumes the shards without any loss. }
+        resume_command: { type: string, description: "Resumes them if those disks are lost, and gives up the writes that only they had." }
     RecoveryResult:
       type: object
       additionalProperties: false

@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} follow no leader; check GET /v1/cluster."
+      - alert: GitfleetShardsWaitForNodes
+        expr: max by (missing_nodes, resume_command) (gitfleet_placement_waiting_shards) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards wait for {{ $labels.missing_nodes }}. Start those nodes. If their disks are lost, run: {{ $labels.resume_command }}"
       - alert: GitfleetLogSyncFailing
         expr: increase(gitfleet_raft_log_sync_errors_total[5m]) > 0
         labels: {severity: critical}

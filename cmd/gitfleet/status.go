@@ -45,6 +45,10 @@ func printCluster(table io.Writer, cluster *api.Cluster) {
 			fmt.Fprintf(table, "%s failed with its zone, and keeps its replicas until %s\n", node.ID, formatTime(node.RepairDeferredUntil))
 		}
 	}
+	if waiting := cluster.WaitingShards; waiting != nil {
+		fmt.Fprintf(table, "\n%d shards wait for %s. Start those nodes. If their disks are lost, run:\n  %s\n",
+			waiting.ShardCount, strings.Join(waiting.MissingNodes, ", "), waiting.ResumeCommand)
+	}
 	if len(cluster.UnhealthyShards) > 0 {
 		fmt.Fprintln(table, "\nUNHEALTHY SHARD\tLEADER\tREPLICAS\tFULL REPLICAS")
 	}

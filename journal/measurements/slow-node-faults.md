@@ -27,7 +27,8 @@ That node became unready for 10, 19 and 38 s in turn, and its peers stayed ready
 
 - The system shard is exempt from the leader share. A slow node that is its preferred leader keeps it, and gets it back after losing it, even while it is unready.
   In one of four runs at 17%, the status then named no placement leader for over 12 s and listed a healthy node as down. That run's logs were not kept, so the cause is
-  unconfirmed: probably the slow placement leader missed that node's reports.
+  unconfirmed: probably the slow placement leader missed that node's reports. The exemption has since been removed: a node gives up shard 0 below half of its share.
+  A rank like that of a data shard would have moved it at any small decrease on some nodes, and each move restarts the grace periods.
 - A node that kept 6% of its time was demoted in every shard. When a second node was killed, the shards waited for it, as after any overlapping failures.
 
 `TestProxies_hideTheLossOfANode` now exempts only a REST commit with `outcome_unknown`. It passed 12 runs beside other load.

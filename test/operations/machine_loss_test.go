@@ -63,7 +63,7 @@ func TestLostMachine_blocksNoLaterRestart(t *testing.T) {
 
 func TestRemove_restoresServiceWithoutPlacementLeader(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 5, ShardCount: 5})
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, ShardCount: 5}) // Five voters would elect one.
 	data := createDataset(t, c.Nodes[0].Client)
 	lost := c.GetNode(c.WaitUntilBalanced().PlacementLeader)
 	c.KillAll()
@@ -72,7 +72,7 @@ func TestRemove_restoresServiceWithoutPlacementLeader(t *testing.T) {
 	require.Empty(t, c.WaitForStatus(func(*api.Cluster) bool { return true }).PlacementLeader)
 
 	forceRemoveNode(t, gateway, lost)
-	require.Len(t, c.WaitUntilBalanced().Nodes, 4)
+	require.Len(t, c.WaitUntilBalanced().Nodes, 3)
 	data.verifyClones(gateway.Client)
 	data.pushCommits(gateway.Client)
 
@@ -82,7 +82,7 @@ func TestRemove_restoresServiceWithoutPlacementLeader(t *testing.T) {
 	lost.RemoveData()
 	lost.Start()
 	c.WaitForStatus(func(status *api.Cluster) bool {
-		return len(status.Nodes) == 5 && status.Nodes[lost.Index].LeaderCount > 0
+		return len(status.Nodes) == 4 && status.Nodes[lost.Index].LeaderCount > 0
 	})
 	data.verifyClones(lost.Client)
 }
@@ -178,7 +178,7 @@ func TestRecreateShard_makesItsNamesUsableAgain(t *testing.T) {
 
 func TestRecreateShard_refillsTheSystemShardFromTheCachedMap(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 6, ShardCount: 1})
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 8, ShardCount: 1})
 	data := createDataset(t, c.Nodes[0].Client)
 	holders, clusterID := c.Nodes[0].GetPlacement(data.parents[0]).Replicas, c.Nodes[0].GetStatus().ID
 	lost := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return slices.Contains(holders, node.ID) })
@@ -199,7 +199,7 @@ func TestRecreateShard_refillsTheSystemShardFromTheCachedMap(t *testing.T) {
 // The paused node may lead a fork's shard behind a partition, so no timeout can replace its answer.
 func TestRemove_reopensNoShardBeforeEveryOtherNodeHasStoredTheEpoch(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 7, ShardCount: 1})
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 9, ShardCount: 1})
 	data := createDataset(t, c.Nodes[0].Client)
 	status := c.WaitUntilBalanced()
 	bystander := c.GetNode(status.Nodes[slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.ReplicaCount == 0 })].ID)

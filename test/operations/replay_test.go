@@ -60,9 +60,9 @@ func TestForceRecover_isNotRepeatedWithItsKey(t *testing.T) {
 
 func TestRecreateShard_isReplayedAfterASuccessWhileShard0HadNoLeader(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 7, ShardCount: 1})
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 9, ShardCount: 1})
 	c.WaitUntilBalanced()
-	// The seventh node has no replica, and keeps the map.
+	// One node has no replica, and keeps the map.
 	status := c.Nodes[0].GetStatus()
 	keeper := c.GetNode(status.Nodes[slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.ReplicaCount == 0 })].ID)
 	emptied := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node == keeper })

@@ -58,13 +58,19 @@ func newCluster(t *testing.T) *cluster {
 		nodes = append(nodes, plan.NewNode(plan.Identity{Name: fmt.Sprint("n", index)}))
 	}
 	initial := plan.NewMap("", nodes, dataShardCount)
+	seeds := initial.Shards[0].Replicas
+	initial.ClusterVersion = model.SupportedClusterVersion
+	initial.AddSystemVoters()
 	for _, holder := range slices.Concat(initial.Shards[0].Replicas, initial.Shards[1].Replicas) {
+		if c.findProcess(initial.GetNode(holder).Name) != nil {
+			continue
+		}
 		name, ports := initial.GetNode(holder).Name, testcluster.ReserveNodePorts(t)
 		node := &localcluster.Node{
 			ID: name, URL: fmt.Sprint("http://127.0.0.1:", ports.HTTP), PeerAddress: fmt.Sprint("127.0.0.1:", ports.Peer),
 			LogPath: filepath.Join(directory, name+".log"),
 		}
-		added := &process{t: t, Node: node, Client: testcluster.NewClient(t, node.URL, auth.DeriveAdminToken(c.secret)), isSlow: initial.Shards[0].HasHolder(holder)}
+		added := &process{t: t, Node: node, Client: testcluster.NewClient(t, node.URL, auth.DeriveAdminToken(c.secret)), isSlow: slices.Contains(seeds, holder)}
 		c.processes = append(c.processes, added)
 		if added.isSlow {
 			c.seeds, c.seedAddresses = append(c.seeds, added), append(c.seedAddresses, node.PeerAddress)

@@ -1,7 +1,7 @@
 // Package storm checks that a cluster of 1,000 nodes forms, restarts and replaces its placement
 // leader without a reconnection storm.
 //
-// The seeds, which are also the replicas of the system shard, are real node processes with a fifth
+// The seeds, which are also the preferred leaders of the system shard, are real node processes with a fifth
 // of a core. The nodes without replicas are real transports and placement services in this process.
 package storm
 

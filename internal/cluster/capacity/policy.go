@@ -37,6 +37,9 @@ const (
 	// The share rises by loadedIncrease in a step, or by idleIncrease below minRequestRate.
 	loadedIncrease = 1.0 / 32
 	idleIncrease   = 1.0 / 8
+	// A node leads the system shard only from minSystemShardShare. That shard has few requests and each of its
+	// elections restarts the grace periods, so it leaves only a node that is too slow to process the reports.
+	minSystemShardShare = 0.5
 	// The share does not rise for a hold after a decrease. The hold doubles whenever a rise ends in
 	// another decrease, and is minHoldSteps again after twice maxHoldSteps without one.
 	minHoldSteps = 16
@@ -164,6 +167,9 @@ func (p *policy) selectSuccessor(shard model.ShardID, followers []report) (succe
 // acceptsShard compares the share with a rank in [0, 1) that is fixed for each node and shard. So a change
 // of the share moves only the shards between its two values.
 func (r report) acceptsShard(shard model.ShardID) bool {
+	if shard == model.SystemShard {
+		return r.LeaderShare >= minSystemShardShare
+	}
 	const goldenRatio = 0x9e3779b97f4a7c15
 	hash := (uint64(r.Node) ^ uint64(shard)) * goldenRatio
 	hash = (hash ^ hash>>32) * goldenRatio

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
 )
 
 // forEachCluster runs test on modeled clusters of several sizes and seeds.
@@ -96,5 +98,12 @@ func TestPolicy_retriesEverLessOften(t *testing.T) {
 		}
 		require.Less(t, saturatedCount, stepCount/50, "seed %d", seed)
 		require.LessOrEqual(t, c.countTransfers()-earlierCount, 4*16, "seed %d: each of the node's 16 shards moves four times in 20 minutes", seed)
+	}
+}
+
+func TestReport_acceptsTheSystemShardFromHalfOfItsShare(t *testing.T) {
+	for node := range model.NodeID(20) {
+		require.True(t, report{Node: node, LeaderShare: 0.5}.acceptsShard(model.SystemShard))
+		require.False(t, report{Node: node, LeaderShare: 0.49}.acceptsShard(model.SystemShard))
 	}
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// startWithoutSystemShard returns the nodes without a replica of the system shard. The others have stopped, and no node has a lease.
+// startWithoutSystemShard stops three voters of the system shard, and returns the other nodes. Then no node has a lease.
 func startWithoutSystemShard(t *testing.T, nodeCount int) (remaining []*Service) {
 	services, client := startEmptyNodes(t, nodeCount, false)
 	client.MaxOmittedCount = 0
@@ -22,7 +23,7 @@ func startWithoutSystemShard(t *testing.T, nodeCount int) (remaining []*Service)
 	for _, s := range services {
 		require.NoError(t, s.Close()) // No report renews the lease afterwards.
 		s.keyLease.expiry.Store(nil)
-		if s.getMap().Shards[model.SystemShard].HasHolder(s.self) {
+		if slices.Contains(s.getMap().Shards[model.SystemShard].Replicas[:3], s.self) {
 			s.Network.Close()
 		} else {
 			remaining = append(remaining, s)
@@ -31,7 +32,7 @@ func startWithoutSystemShard(t *testing.T, nodeCount int) (remaining []*Service)
 	return remaining
 }
 
-// The two nodes without a replica of the system shard cannot learn of a retirement from each other.
+// The two remaining nodes cannot learn of a retirement from each other.
 func TestService_ConfirmKeys_failsInAMinorityWithoutTheSystemShard(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()

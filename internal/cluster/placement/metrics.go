@@ -30,6 +30,9 @@ var (
 	leaderlessReplicasGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "gitfleet_placement_leaderless_replicas", Help: "Local replicas that follow no leader, excluding those being added or removed.",
 	})
+	waitingShardsGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "gitfleet_placement_waiting_shards", Help: "Shards that stay leaderless until the missing nodes start, or an operator runs the command.",
+	}, []string{"missing_nodes", "resume_command"})
 	lastReportGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "gitfleet_placement_last_report_timestamp_seconds", Help: "When the placement leader last answered this node.",
 	})
@@ -78,5 +81,6 @@ func (s *Service) recordReplicaMetrics() {
 			leaderlessCount++
 		}
 	}
+	s.hasLeaderlessReplicas.Store(leaderlessCount > 0)
 	leaderlessReplicasGauge.Set(float64(leaderlessCount))
 }

@@ -286,7 +286,7 @@ func (s *Service) handlePrepareReplica(ctx context.Context, request *replicaRequ
 		return nil, status.Errorf(status.Unavailable, "node %s has less than %d free bytes", s.Identity.Name, request.MinFreeBytes)
 	case request.IsOptional && s.isInMaintenance():
 		return nil, status.Errorf(status.Unavailable, "node %s is in maintenance", s.Identity.Name)
-	case request.IsOptional && !s.acceptsLeadership(s.self, request.Shard): // The caller may not have heard that yet.
+	case request.IsOptional && !s.capacity.AcceptsLeadership(s.self, request.Shard): // The caller may not have heard that yet.
 		return nil, status.Errorf(status.Unavailable, "node %s is too slow to lead shard %d", s.Identity.Name, request.Shard)
 	}
 	s.Receiver.nodeSignal.Notify()

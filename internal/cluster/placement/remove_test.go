@@ -111,6 +111,8 @@ func TestListBlockedShards_omitsShardWithoutAnotherCopyOnlyWithConsent(t *testin
 func TestService_RemoveNode_storesTheMapBeforeItReturns(t *testing.T) {
 	services := startSystemShard(t)
 	joined := startService(t, "joined", services[0].Identity.Address)
+	// With five eligible nodes, both would get a replica of the system shard.
+	require.Eventually(t, func() bool { return services[0].DrainNode(t.Context(), "joined") == nil }, time.Minute, 10*time.Millisecond)
 	gateway := startService(t, "gateway", services[0].Identity.Address)
 	require.Eventually(t, func() bool { return len(gateway.getMap().ListMembers()) == len(services)+2 }, time.Minute, time.Millisecond)
 	require.NoError(t, joined.Close())

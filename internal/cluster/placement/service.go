@@ -118,6 +118,7 @@ type Service struct {
 	leaderSignal                   wait.Signal
 	hasSynced, isReady, isStopping atomic.Bool
 	hasReachedSeed                 atomic.Bool
+	hasLeaderlessReplicas          atomic.Bool
 	isOutOfSpace, isCutOff         atomic.Bool
 	cancel                         context.CancelFunc
 	tasks                          sync.WaitGroup
@@ -167,6 +168,7 @@ func Start(config Config) *Service {
 	s.tasks.Go(func() { s.runRecoveryExchange(ctx) })
 	s.tasks.Go(func() { s.runLeaderDiscovery(ctx) })
 	s.tasks.Go(func() { s.capacity.Run(ctx) })
+	s.tasks.Go(func() { s.runWaitingShardChecks(ctx) })
 	return s
 }
 

@@ -36,12 +36,12 @@ func (s *Service) newCapacityMonitor() *capacity.Monitor {
 // IsWithdrawn reports whether this node is too slow for its clients, and its peers can serve them.
 func (s *Service) IsWithdrawn() bool { return s.capacity.IsWithdrawn() }
 
-// releaseLeaderships starts to transfer the data shards for which this node is too slow.
+// releaseLeaderships starts to transfer the shards for which this node is too slow.
 func (s *Service) releaseLeaderships(ctx context.Context) {
 	view := s.getMap()
 	for _, id := range view.localShards {
 		shard, group := &view.Shards[id], s.Host.GetGroup(id)
-		if id == model.SystemShard || shard.IsMoving() || group == nil || !isServingLeader(group) {
+		if shard.IsMoving() || group == nil || !isServingLeader(group) {
 			continue
 		}
 		if successor := s.capacity.SelectSuccessor(id, shard.Replicas); successor != 0 {
@@ -54,11 +54,7 @@ func (s *Service) releaseLeaderships(ctx context.Context) {
 
 // isTransferPostponed reports whether this node keeps shard, instead of giving it to node, until a slow replica has recovered.
 func (s *Service) isTransferPostponed(shard *plan.Shard, node model.NodeID) bool {
-	return s.mayKeepLeading(shard) && (!s.acceptsLeadership(node, shard.ID) || !s.acceptsLeadership(shard.Replicas[0], shard.ID))
-}
-
-func (s *Service) acceptsLeadership(node model.NodeID, shard model.ShardID) bool {
-	return shard == model.SystemShard || s.capacity.AcceptsLeadership(node, shard)
+	return s.mayKeepLeading(shard) && (!s.capacity.AcceptsLeadership(node, shard.ID) || !s.capacity.AcceptsLeadership(shard.Replicas[0], shard.ID))
 }
 
 func (s *Service) mayKeepLeading(shard *plan.Shard) bool {

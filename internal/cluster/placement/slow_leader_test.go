@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -29,7 +30,15 @@ func (*fixedCapacity) SelectSuccessor(_ model.ShardID, replicas []model.NodeID) 
 
 func TestService_movesLeadershipOffSlowNodeAndBack(t *testing.T) {
 	t.Parallel()
-	const id = 1
+	for _, id := range []model.ShardID{model.SystemShard, 1} {
+		t.Run(fmt.Sprint("shard ", id), func(t *testing.T) {
+			t.Parallel()
+			moveLeadershipOffSlowNodeAndBack(t, id)
+		})
+	}
+}
+
+func moveLeadershipOffSlowNodeAndBack(t *testing.T, id model.ShardID) {
 	services := startShards(t, 1)
 	shard := &services[0].getMap().Shards[id]
 	slices.SortFunc(services, func(a, b *Service) int {

@@ -118,6 +118,7 @@ func summarizeCluster(m *plan.Map, members []model.NodeID, observed *observation
 	cluster.Recovery.Balanced = cluster.Recovery.Balanced && len(unhealthy) == 0
 	cluster.UnhealthyShards = append([]api.UnhealthyShard{}, unhealthy[:min(len(unhealthy), maxListedShards)]...)
 	cluster.Nodes = summarizeNodes(m, members, observed, leaderCounts)
+	cluster.WaitingShards = describeWaitingShards(m, members, leaderless, observed)
 	cluster.Keys = summarizeKeys(m, observed)
 	return cluster
 }

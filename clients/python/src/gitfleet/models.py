@@ -316,6 +316,16 @@ class Recovery(Model):
     balanced: bool
 
 
+class WaitingShards(Model):
+    """Present while shards cannot elect a leader without nodes that do not run."""
+
+    shard_count: int
+    missing_nodes: list[str]
+    """Starting them resumes the shards without any loss."""
+    resume_command: str
+    """Resumes them if those disks are lost, and gives up the writes that only they had."""
+
+
 class UnhealthyShard(Model):
     shard: int
     leader: str
@@ -356,6 +366,8 @@ class Cluster(Model):
     """Shards without three confirmed full copies, including the leaderless and unknown ones."""
     replication_factor: int
     recovery: Recovery
+    waiting_shards: WaitingShards | None = Field(default=None)
+    """Present while shards cannot elect a leader without nodes that do not run."""
     recovery_id: str | None = Field(default=None)
     """The id of the last command that has banned disks."""
     unhealthy_shards: list[UnhealthyShard]

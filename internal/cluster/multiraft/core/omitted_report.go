@@ -26,14 +26,18 @@ func (r *Replica) canOmitReport(missing []model.NodeID, newest report) bool {
 	if len(missing) != 1 || len(newest.voters) < minVotersToOmitReport || !slices.Contains(newest.voters, r.node.config.Self) || r.rejoin.isForced {
 		return false
 	}
+	emptyCount := encodeBool(r.log.getLast().index == 0)
 	for node, received := range r.rejoin.reports {
+		emptyCount += encodeBool(received.last.index == 0 && slices.Contains(newest.voters, node))
 		// A pending change may have been committed.
 		hasSmallQuorum := received.latestIndex > newest.committed.index && len(received.latestVoters) < minVotersToOmitReport-1
 		if hasSmallQuorum || r.hasReported(node) && (received.isTombstone || received.isLeader && r.rejoin.request.minTerm == 0) {
 			return false
 		}
 	}
-	return len(r.getLatestVoters()) >= minVotersToOmitReport-1 || r.log.getMembership(r.log.getLast().index).index <= newest.committed.index
+	// Two empty disks and the omitted one may have been a majority.
+	own := r.log.getMembership(r.log.getLast().index)
+	return emptyCount < 2 && (len(own.voters) >= minVotersToOmitReport-1 || own.index <= newest.committed.index)
 }
 
 // rejoinWithoutReport first requests the next term, and admits the replica once every other voter of required has stored it.

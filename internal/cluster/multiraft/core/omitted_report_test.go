@@ -47,6 +47,17 @@ func TestOmittedReport_isNeverOneOfFourOrTwoOfFive(t *testing.T) {
 	}
 }
 
+func TestOmittedReport_isAwaitedBesideTwoEmptyDisks(t *testing.T) {
+	g := startGroup(t, 5)
+	running := g.nodes[1:]
+	g.blockLinks(g.nodes[0], running...)
+	restartAll(running...)
+	running[0].restartWithDisk(testDisk{})
+	running[1].restartWithDisk(testDisk{})
+	g.runTicks(longTicks, running...)
+	require.False(t, slices.ContainsFunc(running, func(n *testNode) bool { return !n.isAwaitingReports() }))
+}
+
 // The omitted leader has counted an acknowledgment that the stale disk has lost, and needs one more.
 func TestOmittedReport_endsTheTermOfTheOmittedLeader(t *testing.T) {
 	g := startGroup(t, 5)
