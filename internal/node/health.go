@@ -25,13 +25,22 @@ func (n *node) startHealthMonitor() error {
 		Network: n.network, Directory: n.directory, ListPeers: n.directory.ListPeers, OnChange: n.applyHealth,
 		Resources: []health.Resource{
 			{Name: "disk", GetStall: disk.GetStall}, {Name: "workers", GetStall: n.workers.GetStall},
-			{Name: "connections", GetStall: n.connectionProbe.GetStall}, {Name: "databases", GetStall: n.fileProbe.GetStall},
+			{Name: "connections", GetStall: n.connectionProbe.GetStall},
+			{Name: "files", GetStall: func() time.Duration { return max(health.SampleFileStall(), n.workers.GetFileStall()) }},
+			{Name: "writes", GetStall: n.getEvictionStall},
 		},
 	})
-	go n.fileProbe.Run(ctx)
 	go monitor.Run(ctx)
-	go health.RunFailureProbe(ctx, n.extents.CheckDirectories, n.placement.SetExtentStoreFailing)
+	go health.RunDirectoryChecks(ctx, n.placement.SetDiskFailing)
 	return nil
+}
+
+// getEvictionStall makes an evicted node faulty, unless its peers are stalled.
+func (n *node) getEvictionStall() time.Duration {
+	if n.placement.IsEvicted() {
+		return 10 * time.Second
+	}
+	return 0
 }
 
 func (n *node) applyHealth(isHealthy bool) {

@@ -67,7 +67,6 @@ type node struct {
 	workerMux       *transport.Mux
 	workers         *worker.Pool
 	connectionProbe *health.ConnectionProbe
-	fileProbe       *health.FileProbe
 	replicas        *replica.Store
 	owner           *owner.Service
 	host            *multiraft.Host
@@ -87,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func runComponents(ctx context.Context, config Config) (err error) {
-	n := &node{config: config, failures: make(chan error, 1), fileProbe: health.NewFileProbe()}
+	n := &node{config: config, failures: make(chan error, 1)}
 	defer func() { err = errors.Join(err, n.closeComponents()) }()
 	for _, start := range []func() error{
 		n.applyConfig, n.checkBan, func() error { return n.openDataDirectory(ctx) }, n.openNetwork, n.watchKeys, n.quarantineDamagedDirectories,
@@ -188,6 +187,7 @@ func (n *node) openStorage() (err error) {
 		return err
 	}
 	n.addCloser(n.extents.Close)
+	n.extents.SetSpareSpoolDirectory(filepath.Join(n.config.DataDirectory, "cache", "tmp"))
 	n.cache, err = chunkcache.Open(chunkcache.Config{
 		Directory: filepath.Join(n.config.DataDirectory, "cache"), MaxBytes: n.config.CacheBytes,
 		Store: n.extents, Network: n.network, Nodes: n.directory,
@@ -220,7 +220,7 @@ func (n *node) openShards() (err error) {
 	disk := diskspace.NewMonitor(n.config.DataDirectory)
 	n.replicas, err = replica.Open(replica.Config{
 		DataDirectory: n.config.DataDirectory, Network: n.network, Directory: n.directory, Workers: n.workers, Extents: n.extents, Disk: disk,
-		OnSlowDatabaseCall: n.fileProbe.RequestRead, KeepsBase: n.directory.KeepsBase,
+		KeepsBase: n.directory.KeepsBase,
 	})
 	if err != nil {
 		return err

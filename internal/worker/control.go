@@ -63,5 +63,11 @@ var (
 	statisticsMethod = transport.NewMethod[actorapi.Empty, actorStatistics](86)
 	// trimMethod returns the memory of an exclusive worker's last call to the system.
 	trimMethod = transport.NewMethod[actorapi.Empty, actorapi.Empty](87)
-	pingMethod = transport.NewMethod[actorapi.Empty, actorapi.Empty](88)
+	pingMethod = transport.NewMethod[actorapi.Empty, fileHealth](88)
 )
+
+// fileHealth has the results of package diskio in a worker.
+type fileHealth struct {
+	StallNanoseconds  int64    `msg:"s,omitempty"`
+	FailedDirectories []string `msg:"f,omitempty"`
+}

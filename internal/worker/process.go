@@ -45,6 +45,8 @@ type process struct {
 	hasLowPriority   atomic.Bool
 	// stall is the time.Duration for which the process has neither answered a ping nor run.
 	stall atomic.Int64
+	// fileStall is the last fileHealth.StallNanoseconds.
+	fileStall atomic.Int64
 	// reported is the part of the worker's counters that the metrics already contain.
 	reported reportedUsage
 }

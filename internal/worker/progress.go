@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"gitfleet/internal/support/diskio"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -33,7 +34,9 @@ func (s *supervisor) watchProgress(p *process) {
 		unanswered, endPing := context.WithCancel(context.Background())
 		go func() {
 			defer endPing()
-			_, _ = pingMethod.Call(unanswered, p.conn, &actorapi.Empty{}) // An error is an answer too.
+			if answer, err := pingMethod.Call(unanswered, p.conn, &actorapi.Empty{}); err == nil { // An error is an answer too.
+				p.recordFileHealth(answer)
+			}
 		}()
 		if p.waitForHang(unanswered) {
 			break
@@ -58,6 +61,28 @@ func (s *supervisor) watchProgress(p *process) {
 			return
 		}
 	}
+}
+
+func answerPing(context.Context, *actorapi.Empty) (*fileHealth, error) {
+	return &fileHealth{int64(diskio.SampleStall(pingInterval)), diskio.TakeFailedDirectories()}, nil
+}
+
+func (p *process) recordFileHealth(answer *fileHealth) {
+	if p.hasLowPriority.Load() { // Its reads can wait for a core.
+		answer.StallNanoseconds -= int64(diskio.WriteAllowance)
+	}
+	p.fileStall.Store(answer.StallNanoseconds)
+	for _, directory := range answer.FailedDirectories {
+		diskio.ReportFailure(directory)
+	}
+}
+
+// GetFileStall returns for how long a file operation of a worker has been overdue.
+func (p *Pool) GetFileStall() (stall time.Duration) {
+	for _, running := range p.supervisor.listProcesses() {
+		stall = max(stall, time.Duration(running.fileStall.Load()))
+	}
+	return stall
 }
 
 // waitForHang returns false when unanswered ends. It counts samples instead of elapsed time, so a

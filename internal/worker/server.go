@@ -115,7 +115,7 @@ func registerControlMethods(mux *transport.Mux, host *actor.Host) {
 	statisticsMethod.Handle(mux, func(context.Context, *actorapi.Empty) (*actorStatistics, error) {
 		return new(actorStatistics(host.GetStatistics())), nil
 	})
-	pingMethod.Handle(mux, func(context.Context, *actorapi.Empty) (*actorapi.Empty, error) { return nil, nil })
+	pingMethod.Handle(mux, answerPing)
 	trimMethod.Handle(mux, func(context.Context, *actorapi.Empty) (*actorapi.Empty, error) {
 		debug.FreeOSMemory()
 		return nil, nil

@@ -1,5 +1,7 @@
 # One hung database file blocked its repository
 
+What this entry leaves open has since been [fixed](../design/failing-disks.md), and its probes and their tests are replaced.
+
 - **Found by** a review of the documents, and reproduced on three nodes by replacing the owner's database with a FIFO.
 - **Symptom:** Clones through all three nodes had no answer after 70 s. The owner stayed live and kept the shard. A FIFO in place of a pack failed no clone.
 - **Cause:** The disk probe uses a file of its own, and a worker answers pings while one of its threads is blocked.

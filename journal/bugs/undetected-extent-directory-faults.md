@@ -1,5 +1,7 @@
 # The check of `blobs/` missed some faults
 
+What this entry leaves open has since been [fixed](../design/failing-disks.md), and its probes and their tests are replaced.
+
 - **Found by** an independent model-run test of the [handover after a failure of `blobs/`](unwritable-extent-directory.md).
 - **Symptom:** With a regular file in place of `blobs/tmp` or of a shard's directory, or with `chattr +a`, the node kept its leaderships, and 5 of 20 large pushes failed.
 - **Cause:** The check skipped every regular file below `blobs/`, and tried a creation only if `access` reported a missing permission.

@@ -1,5 +1,7 @@
 # A node that could not store extents stayed leader
 
+What this entry leaves open has since been [fixed](../design/failing-disks.md), and its probes and their tests are replaced.
+
 - **Found by** an independent model-run test of disk faults, which made `blobs/` immutable, or failed every `fsync`.
 - **Symptom:** Pushes above 1 MiB to the shards that the node led got 503, through every node.
 - **Cause:** The disk probe only rewrites a file of its own.

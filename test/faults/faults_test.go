@@ -56,6 +56,7 @@ var faults = map[string]func(*harness){
 	"hung-workers":        (*harness).stopWorkers,
 	"no-workers":          (*harness).stopEveryWorker,
 	"hung-disk":           (*harness).freezeDisk,
+	"failing-directory":   (*harness).failExtentDirectory,
 	"lost-response":       (*harness).dropResponses,
 	"random-links":        (*harness).cutRandomLinks,
 	"slow-disk":           (*harness).delaySyncs,

@@ -18,8 +18,6 @@ const (
 	probeFileName     = "probe"
 	probeBytes        = 4096
 	diskProbeInterval = 2 * tickInterval
-	// recoveryCheckCount successes in a row end a failure of RunFailureProbe, so that intermittent errors count as one.
-	recoveryCheckCount = 8
 )
 
 // StartDiskProbe measures the stall of the file system that holds directory. It writes, syncs and
@@ -33,19 +31,6 @@ func StartDiskProbe(ctx context.Context, directory string) *Probe {
 			}
 		}
 	})
-}
-
-// RunFailureProbe calls check repeatedly until ctx ends, and passes each verdict to setFailing. A slow call or a full disk is no failure.
-func RunFailureProbe(ctx context.Context, check func() error, setFailing func(bool)) {
-	for successCount := recoveryCheckCount; wait.Sleep(ctx, wait.GetAlignedDelay(diskProbeInterval)); {
-		wasFailing, err := successCount < recoveryCheckCount, check()
-		if successCount++; isDeviceFailure(err) {
-			if successCount = 0; !wasFailing {
-				slog.Error("a directory refuses writes", "error", err)
-			}
-		}
-		setFailing(successCount < recoveryCheckCount)
-	}
 }
 
 func isDeviceFailure(err error) bool {

@@ -73,18 +73,10 @@ func (c *spaceClassifier) classify(freeBytes int64, isFaulty bool, now time.Time
 	}
 }
 
-// SetExtentStoreFailing declares whether this node cannot store new extents. It then gives up its leaderships
-// as with a full disk, but keeps its votes and replicas. See journal/bugs/unwritable-extent-directory.md.
-func (s *Service) SetExtentStoreFailing(isFailing bool) {
-	if s.isExtentStoreFailing.Swap(isFailing) != isFailing {
-		s.Receiver.nodeSignal.Notify()
-	}
-}
-
-// getLeaderFreeBytes returns the space by which this node competes for leaderships. A failing extent store
-// refuses only large pushes, so such a node still takes over from every disk that refuses all writes.
+// getLeaderFreeBytes returns the space by which this node competes for leaderships. A failing directory
+// refuses only some writes, so such a node still takes over from every disk that refuses all writes.
 func (s *Service) getLeaderFreeBytes() int64 {
-	if s.isExtentStoreFailing.Load() {
+	if s.diskFailingSince.Load() != nil {
 		return min(s.Shards.GetFreeBytes(), diskspace.MinForWrites+freeBytesHysteresis)
 	}
 	return s.Shards.GetFreeBytes()

@@ -49,7 +49,7 @@ func TestService_prefersAFailingExtentStoreToADiskThatRefusesWrites(t *testing.T
 	preferred, failing, last := services[0], services[1], services[2]
 	waitUntilLeader(t, preferred)
 
-	failing.SetExtentStoreFailing(true)
+	failing.SetDiskFailing(true)
 	setFreeBytes(last, diskspace.MinForWrites-1)
 	setFreeBytes(preferred, diskspace.MinForWrites-1)
 	waitUntilLeader(t, failing)

@@ -67,7 +67,7 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 			}
 		}
 		if hasReported {
-			node.Space = received.Space
+			node.Space, node.Evicted = received.Space, shouldEvict(current, changed, &previous, reports)
 		}
 		vote := votes[node.ID]
 		if hasReported && received.IsFaulty {

@@ -155,7 +155,7 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 			s.leader.joins.addNode(node.ID, now)
 		}
 		slog.Info("node changed", "peer", node.Name, "address", node.Address, "state", getNodeState(&node, true), "disk_full", node.Space == plan.Full,
-			"maintenance", node.InMaintenance, "repair_deferred", node.IsRepairDeferred())
+			"evicted", node.Evicted, "maintenance", node.InMaintenance, "repair_deferred", node.IsRepairDeferred())
 	}
 	shards := listCompletedMoves(current, reports)
 	update := current.NewUpdate(nodes, shards).AddEpochCommits(listNewEpochCommits(current, reports)...)

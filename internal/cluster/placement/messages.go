@@ -139,6 +139,8 @@ type report struct {
 	EpochCommits []plan.EpochCommit `msg:"ec,omitempty"`
 	// IsFaulty is true while the node refuses calls or cannot write its log.
 	IsFaulty bool `msg:"f,omitempty"`
+	// IsDamaged is true once a directory has refused writes for minDamageDuration.
+	IsDamaged bool `msg:"d,omitempty"`
 	// Retirements are those of the node's map. They restore what a forced recovery has dropped.
 	Retirements map[string]int64 `msg:"kr,omitempty"`
 }

@@ -2480,8 +2480,8 @@ func (z *replicaState) Msgsize() (s int) {
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.WaitingShards == nil {
 		zb0001Len--
@@ -2499,9 +2499,13 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Retirements == nil {
+	if z.IsDamaged == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Retirements == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2570,6 +2574,11 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.IsFaulty)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "d"
+			o = append(o, 0xa1, 0x64)
+			o = msgp.AppendBool(o, z.IsDamaged)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "kr"
 			o = append(o, 0xa2, 0x6b, 0x72)
 			o = msgp.AppendMapHeader(o, uint32(len(z.Retirements)))
@@ -2762,6 +2771,12 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsFaulty")
 				return
 			}
+		case "d":
+			z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDamaged")
+				return
+			}
 		case "kr":
 			var zb0013 uint32
 			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
@@ -2808,7 +2823,7 @@ func (z *report) Msgsize() (s int) {
 	for za0005 := range z.EpochCommits {
 		s += z.EpochCommits[za0005].Msgsize()
 	}
-	s += 2 + msgp.BoolSize + 3 + msgp.MapHeaderSize
+	s += 2 + msgp.BoolSize + 2 + msgp.BoolSize + 3 + msgp.MapHeaderSize
 	if z.Retirements != nil {
 		for za0006, za0007 := range z.Retirements {
 			_ = za0007

@@ -232,7 +232,7 @@ func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multir
 
 // listRequiredCopies returns the voters after step that must be copies. A promotion beyond len(target) voters omits one
 // failed voter outside target: while the leader still hears it, it is not demoted, but it may never become a copy.
-// Otherwise it omits a draining voter, because the map does not show a failing extent store.
+// Otherwise it omits a draining voter, whose disk may fail without an eviction.
 func (s *Service) listRequiredCopies(target []model.NodeID, state plan.Group, step plan.Step) []model.NodeID {
 	voters, view := state.GetVotersAfter(step), s.getMap()
 	index := slices.IndexFunc(voters, func(voter model.NodeID) bool {

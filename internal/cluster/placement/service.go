@@ -99,8 +99,8 @@ type Service struct {
 	hadDataAtStart  bool
 	// startTime has a monotonic reading, unlike Identity.StartedAt.
 	startTime time.Time
-	// isExtentStoreFailing is set by SetExtentStoreFailing.
-	isExtentStoreFailing atomic.Bool
+	// diskFailingSince is nil unless SetDiskFailing has declared a failure.
+	diskFailingSince atomic.Pointer[time.Time]
 	// lockedShards holds the model.ShardID of each running join, removal or membership step.
 	lockedShards sync.Map
 	// completedMoves maps a model.ShardID to the version of the last move that this node completed.

@@ -77,6 +77,7 @@ func (s *Service) buildReport() *report {
 	built := &report{
 		CallerInfo:  s.getCallerInfo(),
 		Retirements: view.Retirements,
+		IsDamaged:   s.isDiskDamaged(),
 		IsFaulty:    s.Network.GetFault() != nil || s.Host.IsLogFailing(),
 	}
 	built.Space = s.space.classify(freeBytes, built.IsFaulty, time.Now(), s.GracePeriod)

@@ -39,7 +39,6 @@ var errDatabaseLost = status.Errorf(status.Unavailable, "every replica of the da
 
 // RunWithRepair calls use, and once more after a repair if it finds the database damaged.
 func RunWithRepair[R any](ctx context.Context, r *Replica, id model.RepoID, use func() (*R, error)) (*R, error) {
-	defer r.watchDatabaseCall(id)()
 	result, err := use()
 	if status.GetCode(err) != status.Corrupt {
 		return result, err

@@ -28,9 +28,7 @@ func (s *Store) ExportLayer(ctx context.Context, layerID model.LayerID, base *la
 	if seq < layerID.Seq {
 		return nil, status.Errorf(status.Unavailable, "the replica has applied sequence number %d", seq)
 	}
-	stopWatching := r.watchDatabaseCall(layerID.Repo) // The replay prefetches the database.
 	replayed, err := s.replayLog(ctx, layerID, base)
-	stopWatching()
 	// After any failure of the replay, the worker either succeeds or reports the cause.
 	if err == nil && replayed.GetSnapshot(layerID.Repo) == layerID {
 		return replayed, nil

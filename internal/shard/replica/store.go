@@ -46,8 +46,6 @@ type Config struct {
 	Workers       *worker.Pool
 	Extents       *filestore.Store
 	Disk          *diskspace.Monitor
-	// OnSlowDatabaseCall, if not nil, repeatedly receives the database of each slow call. It must not block.
-	OnSlowDatabaseCall func(path string)
 	// KeepsBase, if not nil, reports whether Destroy leaves the files of shard, whose last checkpoint is of epoch.
 	KeepsBase func(shard model.ShardID, epoch model.RecoveryEpoch) bool
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/storage/durable"
 )
 
 // A file of format version 2 or 3 is one of version 1, followed by its extent id and a magic string.
@@ -38,7 +39,7 @@ func (f *File) WriteID(id model.ExtentID, isVerified bool) error {
 	if isVerified {
 		magic = verifiedMagic
 	}
-	_, err := f.file.WriteAt(append(id[:], magic...), f.getTrailerEnd())
+	_, err := durable.WriteAt(f.file, append(id[:], magic...), f.getTrailerEnd())
 	return err
 }
 
@@ -48,7 +49,7 @@ func (f *File) MarkVerified(id model.ExtentID) error {
 	if err := f.WriteID(id, true); err != nil {
 		return err
 	}
-	return f.file.Sync()
+	return durable.Sync(f.file)
 }
 
 // MatchesFileSize reports whether a file with size bytes of content has fileSize bytes in one of the format versions.

@@ -200,7 +200,7 @@ func (f *File) replaceChunk(ctx context.Context, index int) error {
 	if err := f.fetchChunk(ctx, index); err != nil {
 		return err
 	}
-	return f.file.Sync()
+	return durable.Sync(f.file)
 }
 
 func (f *File) storeChunk(index int, chunk Chunk) error {
@@ -212,10 +212,10 @@ func (f *File) storeChunk(index int, chunk Chunk) error {
 			index, len(chunk.Data), chunk.Checksum)
 	}
 	offset := int64(index) * ChunkBytes
-	if _, err := f.file.WriteAt(chunk.Data, offset); err != nil {
+	if _, err := durable.WriteAt(f.file, chunk.Data, offset); err != nil {
 		return err
 	}
-	if _, err := f.file.WriteAt(chunk.computeTable(), f.getTableOffset(index)); err != nil {
+	if _, err := durable.WriteAt(f.file, chunk.computeTable(), f.getTableOffset(index)); err != nil {
 		return err
 	}
 	if f.size > pacedFileBytes {

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
+
+	"gitfleet/internal/storage/durable"
 )
 
 // Scrub verifies every chunk as the device stores it and replaces the damaged ones. It takes
@@ -45,10 +47,10 @@ func (f *File) scrubTrailer(device io.ReaderAt) error {
 		return nil
 	}
 	f.reportDamage(err)
-	if _, err := f.file.WriteAt(append(encodeTrailer(f.size, f.checksums), f.idSuffix...), GetTableEnd(f.size)); err != nil {
+	if _, err := durable.WriteAt(f.file, append(encodeTrailer(f.size, f.checksums), f.idSuffix...), GetTableEnd(f.size)); err != nil {
 		return err
 	}
-	return f.file.Sync()
+	return durable.Sync(f.file)
 }
 
 // directReader bypasses the page cache, which would hide damage and lose pages that requests need.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/diskio"
 	"gitfleet/internal/support/threads"
 )
 
@@ -51,11 +52,14 @@ type Writer struct {
 }
 
 // createTemporary creates a file whose name is never reused.
-func createTemporary(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	return os.OpenFile(filepath.Join(directory, rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+func createTemporary(directory string) (file *os.File, err error) {
+	err = diskio.Write(directory, func() (err error) {
+		if err = os.MkdirAll(directory, 0o700); err == nil {
+			file, err = os.OpenFile(filepath.Join(directory, rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+		}
+		return err
+	})
+	return file, err
 }
 
 // NewWriter creates a file in directory. The writer leaves its newest dirtyBytes in the
@@ -119,8 +123,14 @@ func (w *Writer) appendBytes(data []byte) error {
 			return err
 		}
 	}
-	_, err := w.file.Write(data)
-	return err
+	return w.writeThroughCache(data)
+}
+
+func (w *Writer) writeThroughCache(data []byte) error {
+	return diskio.Write(filepath.Dir(w.file.Name()), func() error {
+		_, err := w.file.Write(data)
+		return err
+	})
 }
 
 func (w *Writer) appendDirectly(data []byte) error {
@@ -130,7 +140,7 @@ func (w *Writer) appendDirectly(data []byte) error {
 		return err
 	}
 	defer file.Close()
-	if _, err := file.WriteAt(data, w.size); err != nil {
+	if _, err := durable.WriteAt(file, data, w.size); err != nil {
 		return err
 	}
 	_, err = w.file.Seek(0, io.SeekEnd)
@@ -173,7 +183,7 @@ func (w *Writer) Finish() error {
 	if err := errors.Join(w.endChunk(), w.table.moveTo(w.file)); err != nil {
 		return err
 	}
-	if _, err := w.file.Write(encodeTrailer(w.size, w.checksums)); err != nil || w.dirtyBytes > 0 {
+	if err := w.writeThroughCache(encodeTrailer(w.size, w.checksums)); err != nil || w.dirtyBytes > 0 {
 		return err
 	}
 	// Otherwise the ends of many short files would add up to a burst.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/support/diskio"
 	"gitfleet/internal/support/threads"
 )
 
@@ -37,14 +38,14 @@ func (b *Batch) Sync() (err error) {
 	}
 	threads.RequestAll()
 	if len(paths) > maxSeparateSyncs {
-		err = os.NewSyscallError("syncfs", unix.Syncfs(int(b.directory.Fd())))
+		err = os.NewSyscallError("syncfs", unix.Syncfs(int(b.directory.Fd()))) // It is not timed, because it waits for every dirty page.
 	} else {
 		for _, path := range paths {
 			err = errors.Join(err, SyncFile(path))
 		}
 	}
 	// This also follows syncfs, which on ext4 without a journal writes metadata after its flush of the device.
-	return errors.Join(err, b.directory.Sync())
+	return errors.Join(err, diskio.Write(b.directory.Name(), b.directory.Sync))
 }
 
 // Close does not sync.

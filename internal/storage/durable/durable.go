@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/support/diskio"
 	"gitfleet/internal/support/threads"
 )
 
@@ -15,6 +16,10 @@ import (
 // run concurrently.
 func WriteFile(path string, data []byte) error {
 	threads.RequestAll()
+	return diskio.Write(filepath.Dir(path), func() error { return replaceFile(path, data) })
+}
+
+func replaceFile(path string, data []byte) error {
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -30,21 +35,41 @@ func WriteFile(path string, data []byte) error {
 }
 
 // SyncDirectory makes the creations, renames and removals in the directory at path durable.
-func SyncDirectory(path string) error { return SyncFile(path) }
+func SyncDirectory(path string) error { return syncPath(path, path) }
 
 // SyncFile makes the content of the file at path durable.
-func SyncFile(path string) error {
+func SyncFile(path string) error { return syncPath(filepath.Dir(path), path) }
+
+func syncPath(directory, path string) error {
 	threads.RequestAll()
-	file, err := os.Open(path)
-	if err != nil {
+	return diskio.Write(directory, func() error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	})
+}
+
+// Sync makes the content of file durable.
+func Sync(file *os.File) error { return diskio.Write(filepath.Dir(file.Name()), file.Sync) }
+
+// WriteAt is file.WriteAt, observed by package diskio.
+func WriteAt(file *os.File, data []byte, offset int64) (count int, err error) {
+	err = diskio.Write(filepath.Dir(file.Name()), func() (err error) {
+		count, err = file.WriteAt(data, offset)
 		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	})
+	return count, err
 }
 
 // SyncRange calls sync_file_range. That only paces writeback, so a kernel without the system call is not an error.
 func SyncRange(file *os.File, offset, length int64, flags int) error {
 	threads.RequestAll()
+	return diskio.Write(filepath.Dir(file.Name()), func() error { return syncRange(file, offset, length, flags) })
+}
+
+func syncRange(file *os.File, offset, length int64, flags int) error {
 	connection, err := file.SyscallConn()
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/diskio"
 )
 
 // GetTemporaryDirectory returns the directory in which files for Install are written.
@@ -103,13 +104,16 @@ func (s *Store) moveIntoShard(id model.ExtentID, temporaryPath string) error {
 func (s *Store) renameDurably(id model.ExtentID, temporaryPath string) error {
 	s.markUnreliable(id)
 	path := s.getPath(id)
-	if err := s.createShardDirectory(id.UploadID().Shard); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	if err := syncPaths(filepath.Dir(path)); err != nil {
+	if err := diskio.Write(filepath.Dir(path), func() error {
+		if err := s.createShardDirectory(id.UploadID().Shard); err != nil {
+			return err
+		}
+		if err := os.Rename(temporaryPath, path); err != nil {
+			diskio.ReportFailure(filepath.Dir(temporaryPath)) // The error does not say which directory has refused.
+			return err
+		}
+		return syncPaths(filepath.Dir(path))
+	}); err != nil {
 		return err
 	}
 	s.mutex.Lock()

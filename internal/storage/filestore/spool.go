@@ -5,6 +5,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/support/diskio"
 )
 
 // spoolDirtyBytes lets most spools be removed before any of their bytes reach the device.
@@ -23,9 +24,16 @@ func NewLocalID() (id model.ExtentID) {
 	return id
 }
 
+// SetSpareSpoolDirectory lets a node whose store refuses new files still pass large pushes to their owners.
+// It precedes the first request. The caller empties directory at each start.
+func (s *Store) SetSpareSpoolDirectory(directory string) { s.spareSpoolDirectory = directory }
+
 // CreateSpool returns an empty spool. The caller must call Remove.
 func (s *Store) CreateSpool() (*Spool, error) {
 	file, err := chunkfile.NewGrowing(s.GetTemporaryDirectory(), spoolDirtyBytes)
+	if diskio.IsDeviceError(err) && s.spareSpoolDirectory != "" {
+		file, err = chunkfile.NewGrowing(s.spareSpoolDirectory, spoolDirtyBytes)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -51,6 +51,8 @@ type Store struct {
 	lifetime      context.Context
 	endLifetime   context.CancelFunc
 	background    sync.WaitGroup
+	// spareSpoolDirectory may be empty.
+	spareSpoolDirectory string
 	// Above half of openFileLimit, a sweep closes every unused file.
 	openFileLimit int
 

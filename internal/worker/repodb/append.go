@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/diskio"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb/pagemap"
 )
@@ -106,7 +107,11 @@ func PreserveEffects(dataDirectory string, request *actorapi.CheckpointRequest) 
 
 // openFile omits the system calls with which os.OpenFile tries to add a file to the poller.
 func openFile(path string, flags int) (*os.File, error) {
-	opened, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o600)
+	var opened int
+	err := diskio.Write(filepath.Dir(path), func() (err error) {
+		opened, err = unix.Open(path, flags|unix.O_CLOEXEC, 0o600)
+		return err
+	})
 	if err != nil {
 		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}
@@ -114,8 +119,10 @@ func openFile(path string, flags int) (*os.File, error) {
 }
 
 func writeDurably(file *os.File, data []byte) error {
-	if _, err := file.Write(data); err != nil {
-		return err
-	}
-	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(file.Fd())))
+	return diskio.Write(filepath.Dir(file.Name()), func() error {
+		if _, err := file.Write(data); err != nil {
+			return err
+		}
+		return os.NewSyscallError("fdatasync", unix.Fdatasync(int(file.Fd())))
+	})
 }

@@ -14,6 +14,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/diskio"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb/pagemap"
@@ -135,7 +136,7 @@ func replaceFile(path string, writePages func(*pagemap.File) error, journal []by
 	copyPath := path + temporarySuffix
 	err := writeCopy(copyPath, writePages, journal)
 	if err == nil {
-		err = unix.Rename(copyPath, path)
+		err = diskio.Write(filepath.Dir(path), func() error { return unix.Rename(copyPath, path) })
 	}
 	if err != nil {
 		_ = unix.Unlink(copyPath) // It may not exist.
@@ -145,7 +146,11 @@ func replaceFile(path string, writePages func(*pagemap.File) error, journal []by
 }
 
 func writeCopy(copyPath string, writePages func(*pagemap.File) error, journal []byte) error {
-	file, err := createFile(copyPath)
+	var file *os.File
+	err := diskio.Write(filepath.Dir(copyPath), func() (err error) {
+		file, err = createFile(copyPath)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -157,7 +162,7 @@ func writeCopy(copyPath string, writePages func(*pagemap.File) error, journal []
 	if _, err := target.WriteAt(journal, target.GetSize()); err != nil {
 		return err
 	}
-	return file.Sync()
+	return durable.Sync(file)
 }
 
 // createFile creates a new inode, which a dying worker's interrupted checkpoint cannot

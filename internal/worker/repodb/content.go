@@ -21,7 +21,7 @@ var errTooLarge = errors.New("the database exceeds MaxContentBytes")
 
 // ReadContent returns the file of repo, in buffer if that has the capacity. It may overlap with writes.
 func ReadContent(dataDirectory string, repo model.RepoID, buffer []byte) ([]byte, error) {
-	opened, err := unix.Open(GetPath(dataDirectory, repo), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	opened, err := openForReading(GetPath(dataDirectory, repo))
 	if err != nil {
 		return buffer[:0], os.NewSyscallError("open", err)
 	}

@@ -108,7 +108,7 @@ func Remove(dataDirectory string, repo model.RepoID) error {
 // before a worker reads the file: a page counts against the cgroup that read it first, and
 // a worker's cgroup has room for very few.
 func Prefetch(dataDirectory string, repo model.RepoID) {
-	if descriptor, err := unix.Open(GetPath(dataDirectory, repo), unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+	if descriptor, err := openForReading(GetPath(dataDirectory, repo)); err == nil {
 		_ = unix.Fadvise(descriptor, 0, maxPrefetchBytes, unix.FADV_WILLNEED)
 		_ = unix.Close(descriptor)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/diskio"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 	"gitfleet/internal/worker/repodb/pagemap"
@@ -47,6 +48,7 @@ var errUnreadable = errors.New("the device cannot read the file")
 type descriptor int
 
 func (d descriptor) ReadAt(buffer []byte, offset int64) (total int, err error) {
+	defer diskio.BeginRead().End()
 	for total < len(buffer) {
 		switch count, err := unix.Pread(int(d), buffer[total:], offset+int64(total)); {
 		case errors.Is(err, unix.EINTR):
@@ -63,11 +65,16 @@ func (d descriptor) ReadAt(buffer []byte, offset int64) (total int, err error) {
 	return total, nil
 }
 
+func openForReading(path string) (int, error) {
+	defer diskio.BeginRead().End()
+	return unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+}
+
 // withReader runs use on the database of repo. It fails with status.Corrupt if that has not
 // reached requiredSeq. Slices of the file are valid until use returns.
 func withReader(dataDirectory string, repo model.RepoID, requiredSeq uint64, use func(*reader) error) error {
 	path := GetPath(dataDirectory, repo)
-	opened, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	opened, err := openForReading(path)
 	if err != nil {
 		return classifyError(repo, os.NewSyscallError("open", err))
 	}

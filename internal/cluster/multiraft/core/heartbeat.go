@@ -39,6 +39,7 @@ func (r *Replica) sendHeartbeatOrSleep() (isAsleep bool) {
 	n, l := r.node, r.leadership
 	if l != nil {
 		l.caughtUpIndex, l.heartbeatCommit = l.heartbeatCommit, r.log.commit
+		r.measureFollowerLags()
 		r.sendClaims()
 	}
 	if r.trySleep() {

@@ -38,6 +38,7 @@ type follower struct {
 	acknowledgedIndex              uint64
 	// supportSequence is the sequence number of the batch with the last support.
 	supportSequence uint64
+	lag             followerLag
 }
 
 func (r *Replica) beginLeadership() {

@@ -117,7 +117,7 @@ func (r *Replica) checkMembershipChange(change MembershipChange, node model.Node
 		return f == nil, nil
 	case change == RemoveReplica:
 		return f != nil, nil
-	case f == nil || !f.isVoter && !r.isCaughtUp(f, r.getProgress(node)):
+	case f == nil || !f.isVoter && !r.isKeepingUp(f, r.getProgress(node)):
 		return false, status.Errorf(status.Unavailable, "node %v is not a caught-up learner of shard %d", node, r.shard)
 	default:
 		return !f.isVoter, nil

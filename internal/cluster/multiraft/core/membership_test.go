@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -50,10 +49,7 @@ func isEverCaughtUp(t *testing.T, delayTicks int) (isCaughtUp bool) {
 
 func TestGetStatus_listsALearnerWithSlowSyncsAsCaughtUpUnderSteadyWrites(t *testing.T) {
 	require.True(t, isEverCaughtUp(t, HeartbeatTicks))
-	isCaughtUp := isEverCaughtUp(t, 3*HeartbeatTicks)
-	knownbug.ExpectFailure(t, "a learner whose syncs take two heartbeats is not promoted under steady writes", func(t require.TestingT) {
-		require.True(t, isCaughtUp)
-	})
+	require.True(t, isEverCaughtUp(t, 3*HeartbeatTicks))
 }
 
 func TestChangeMembership_admitsNoEntryWhileTwoVotersBecomeThreeOrBack(t *testing.T) {

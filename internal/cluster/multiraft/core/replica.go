@@ -79,7 +79,7 @@ func (r *Replica) GetStatus() Status {
 	current := r.GetRole()
 	if r.creditSupports(); r.leadership != nil {
 		r.visitFollowers(func(f *follower, progress tracker.Progress) {
-			if r.isCaughtUp(f, progress) && !f.peer.isUnhealthy {
+			if r.isKeepingUp(f, progress) && !f.peer.isUnhealthy {
 				current.CaughtUp = append(current.CaughtUp, f.peer.id)
 			}
 		})

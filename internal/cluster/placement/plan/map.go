@@ -58,6 +58,8 @@ type Node struct {
 	Space    Space    `msg:"p,omitempty"`
 	Draining bool     `msg:"d,omitempty"`
 	Removed  bool     `msg:"r,omitempty"`
+	// Evicted, from cluster version 5, tells a node with a damaged disk to declare itself faulty.
+	Evicted bool `msg:"x,omitempty"`
 	// DeferralEnd, from cluster version 5, is the time in Unix milliseconds at which the placement leader clears
 	// both these fields. Until then the node is in maintenance or in a lost zone, and keeps its replicas while it is Dead.
 	DeferralEnd   int64 `msg:"e,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/diskio"
 )
 
 // WritebackBytes is the most that a File writes before it starts a writeback.
@@ -28,12 +29,15 @@ func NewFile(file *os.File, size int64) *File { return &File{file: file, size: s
 func (f *File) GetSize() int64 { return f.size }
 
 // ReadAt implements io.ReaderAt.
-func (f *File) ReadAt(output []byte, offset int64) (int, error) { return f.file.ReadAt(output, offset) }
+func (f *File) ReadAt(output []byte, offset int64) (int, error) {
+	defer diskio.BeginRead().End()
+	return f.file.ReadAt(output, offset)
+}
 
 // WriteAt implements io.WriterAt. The caller must abandon the file after an error, because the kernel
 // reports a failed writeback only once.
 func (f *File) WriteAt(data []byte, offset int64) (int, error) {
-	count, err := f.file.WriteAt(data, offset)
+	count, err := durable.WriteAt(f.file, data, offset)
 	f.size, f.dirtyBytes = max(f.size, offset+int64(count)), f.dirtyBytes+count
 	if err == nil && f.dirtyBytes >= WritebackBytes {
 		f.dirtyBytes = 0

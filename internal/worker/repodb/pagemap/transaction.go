@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/diskio"
 )
 
 // blockBytes aligns appended pages, so that they share no block of the device with committed bytes.
@@ -113,10 +116,12 @@ func (t *Transaction) Commit(suffix []byte) error {
 }
 
 func (t *Transaction) writeDurably(data []byte, offset int64) error {
-	if _, err := t.file.WriteAt(data, offset); err != nil {
-		return err
-	}
-	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(t.file.Fd())))
+	return diskio.Write(filepath.Dir(t.file.Name()), func() error {
+		if _, err := t.file.WriteAt(data, offset); err != nil {
+			return err
+		}
+		return os.NewSyscallError("fdatasync", unix.Fdatasync(int(t.file.Fd())))
+	})
 }
 
 // Abort frees the disk space of a transaction that was not committed.
