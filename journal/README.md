@@ -42,9 +42,11 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Large packs as files](design/extent-files.md)
 - [Damage to extents](design/extent-integrity.md)
 - [Failing each call of a write in turn](design/failed-calls.md)
+- [Disks that partly fail](design/failing-disks.md)
 - [Fault testing on real processes](design/fault-testing.md)
 - [Keepalives during a fetch](design/fetch-keepalives.md)
 - [The first push chooses the default branch and the object format](design/first-push-settings.md)
+- [Five voters for shard 0](design/five-voters.md)
 - [Flaky tests](design/flaky-tests.md)
 - [Forced recovery](design/forced-recovery.md)
 - [Updating a fork from its parent](design/fork-updates.md)
