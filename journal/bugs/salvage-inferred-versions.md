@@ -4,7 +4,7 @@ Found by an independent model-run test and by reading. In the first three cases,
 
 ## Invariant
 
-A salvage stores a lineage that no catalog has recorded only if its layers have every commit, root tree and delta base that their packs name.
+A salvage stores a lineage that no catalog has recorded only if its layers have every commit, tree, blob and delta base that their packs name.
 It prefers a database to the log only if that continues the log's history.
 
 | Fault | Fix |
@@ -18,9 +18,13 @@ It prefers a database to the log only if that continues the log's history.
 Rejected: checking every repository, because a recorded lineage needs no check, and a false alarm would omit pushes.
 Also rejected: keeping the broken fork with a warning, because `backup verify` would then accept a backup that cannot be cloned. Its layer stays in the store, and the directory can be salvaged again.
 
+## Files that were merged from a collected branch
+
+An index does not name the blobs and subtrees that its trees take from older packs, so a fork that had merged a file from a branch which its ancestor later
+collected passed the check. The salvage now opens the lineage in the store as an object database, and reads each tree of the layers that follow the replaced ancestor.
+The ancestor's own trees are skipped, so the cost follows the fork's size. `TestSalvage_omitsAForkWithAFileThatTheLaterAncestorLacks` failed before.
+
 ## Open
 
-- An index does not name the blobs and subtrees that its trees take from older packs. They are present if a parent commit has them, but not necessarily if they were
-  merged from another branch. Finding them needs a walk over the packs in the store. `TestSalvage_missesAFileThatTheLaterAncestorLacks` has the expected failure.
 - On a [low disk](interrupted-snapshots.md#below-1-gib-free), a sealed database is a difference from the local file, which salvage does not apply. It names the repository.
   `TestSalvage_readsTheDatabasesOfAHalfInstalledSnapshot` has the expected failure.

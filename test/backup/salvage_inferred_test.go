@@ -159,7 +159,7 @@ func TestSalvage_readsTheDatabasesOfAHalfInstalledSnapshot(t *testing.T) {
 	require.ErrorContains(t, err, "team/app")
 }
 
-func TestSalvage_missesAFileThatTheLaterAncestorLacks(t *testing.T) {
+func TestSalvage_omitsAForkWithAFileThatTheLaterAncestorLacks(t *testing.T) {
 	t.Parallel()
 	f, tree := startSalvageFixture(t, 4, 8), testcluster.NewWorkTree(t)
 	f.WaitUntilBalanced()
@@ -182,5 +182,5 @@ func TestSalvage_missesAFileThatTheLaterAncestorLacks(t *testing.T) {
 	f.pruneNow("team/baseline")
 	f.createBackup(f.admin)
 	_, err := f.salvageDirectory(forkDisk)
-	knownbug.ExpectFailure(t, "salvage does not look for the blobs of a fork's trees", func(t require.TestingT) { require.ErrorContains(t, err, fork) })
+	require.ErrorContains(t, err, fork)
 }

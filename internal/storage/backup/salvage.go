@@ -152,6 +152,7 @@ func (s *salvager) copyLayers(ctx context.Context, record model.Repository, isIn
 		}
 	}
 	var replaced []model.LayerID
+	recordedAncestors := record.State.Lineage.Ancestors
 	for _, layerIDs := range []*[]model.LayerID{&record.State.Lineage.Ancestors, &record.State.Lineage.Flattened} {
 		*layerIDs = slices.Clone(*layerIDs)
 		for index, inherited := range *layerIDs {
@@ -165,7 +166,12 @@ func (s *salvager) copyLayers(ctx context.Context, record model.Repository, isIn
 		}
 	}
 	if isInferred || len(replaced) > 0 {
-		if err := s.checkLinks(ctx, &record.State); err != nil {
+		// A later version of an ancestor is complete in itself. Only the layers that build on it can lack an object.
+		intactCount := len(recordedAncestors)
+		if index := slices.IndexFunc(recordedAncestors, func(id model.LayerID) bool { return slices.Contains(replaced, id) }); index >= 0 {
+			intactCount = index + 1
+		}
+		if err := s.checkLinks(ctx, &record.State, intactCount); err != nil {
 			return nil, err
 		}
 	}

@@ -6,13 +6,15 @@ import (
 	"slices"
 
 	"gitfleet/client"
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/model"
 )
 
 // checkLinks fails with a cluster error unless the layers of state have every commit, root tree and delta base that
-// their packs name, and the objects of its own refs. A lineage that a catalog has recorded needs no such check.
-func (s *salvager) checkLinks(ctx context.Context, state *model.RepoState) error {
+// their packs name, and the objects of its own refs. The trees of the layers after the first intactCount
+// need their entries too. A lineage that a catalog has recorded needs no such check.
+func (s *salvager) checkLinks(ctx context.Context, state *model.RepoState, intactCount int) error {
 	missing, err := s.refs.listBrokenRefs(ctx, state)
 	if root := state.Lineage.Root; root != nil && len(state.Lineage.Flattened) == 0 {
 		missing = append(missing, model.Ref{ID: *root})
@@ -34,9 +36,15 @@ func (s *salvager) checkLinks(ctx context.Context, state *model.RepoState) error
 			missing, err = s.refs.deleteResolvedRefs(ctx, missing, layerID)
 		}
 	}
-	if err != nil || len(missing) == 0 {
+	var missingID object.ID
+	if len(missing) > 0 {
+		missingID = missing[0].ID
+	} else if err == nil {
+		missingID, err = s.refs.findMissingEntry(ctx, state.Format, layerIDs, intactCount)
+	}
+	if err != nil || missingID.IsZero() {
 		return err
 	}
 	return clusterError{&client.Error{Message: fmt.Sprintf("it builds on object %s, which is in none of its known ancestors; "+
-		"first salvage a node that has its record and its ancestors into this store", missing[0].ID)}}
+		"first salvage a node that has its record and its ancestors into this store", missingID)}}
 }
