@@ -34,3 +34,5 @@ The harness excuses that answer, and the checker demands an earlier probe of the
 2635f039e had reworded. So the harness reported a permitted answer, and the checker had examined none since then.
 Both now use the current message. `TestOperation_IsRepeatedProbe_matchesTheErrorOfANode` takes it from a running node, and fails with the old text.
 The history of the failed run was not kept, so its second probe is inferred. The checker would now report its absence.
+
+With both fixes on top of 67216512f, the command above passed: 50 faults and 537,694 operations, on twelve cores that other work overloaded.

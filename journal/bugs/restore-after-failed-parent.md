@@ -13,4 +13,4 @@
 
 That test also showed the lost link, even for forks with a layer of the parent, if the parent's name was taken at first, and for a parent that a proxy rejected with 413.
 Such a failure can be permanent, and so can a bundle that is absent or damaged. Failing the forks would keep intact repositories from ever being restored, and a restore never changes an existing one,
-so nothing was built. Purge such forks and restore again. `TestRestore_linksForksToAParentWhoseBackupWasDamagedAtFirst` and `TestRestore_linksForksToAParentWhoseNameWasTakenAtFirst` are expected to fail.
+so nothing was built. Linking them later would change the `ParentID` of a live fork, from which its pins, its updates, its tokens' limits and the recovery of pins are derived. Purge such forks and restore again. `TestRestore_linksForksToAParentWhoseBackupWasDamagedAtFirst` and `TestRestore_linksForksToAParentWhoseNameWasTakenAtFirst` are expected to fail.

@@ -60,3 +60,8 @@ is refused like that of a proxy. They now keep the connection, which saves each 
   The tag stops it unless another push of the token was undone meanwhile, as in 06eae7c. A client without a tag has no protection, as in 06eae7c.
 - Behind any other proxy, each tag admits one repetition a day. A third one equals an earlier push byte for byte.
   `object-format` could carry a second bit for SHA-1.
+
+No rule can end both. A client that echoes k bits has 2^k different requests for one update, so its next repetition equals a copy of an earlier one,
+and on a shared connection it also arrives like one. The server must then either refuse a repetition or apply a copy. Git has no longer echo: `session-id`
+is the client's own, a certificate's nonce needs a signed push, cookies need `http.cookieFile`, and a redirect of the POST is not followed.
+Refusing would stop every direct user of a helper at the third repetition, which 06eae7c allows, so the direct connection keeps its trust.

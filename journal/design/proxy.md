@@ -65,6 +65,8 @@ The hop from git to the proxy could duplicate a push too. The proxy closes the c
 resends only on a reused one. I first thought that this sufficed. The fault workload puts an HTTP proxy in front, which hides the close, and JGit resends on any connection.
 Both now get the cluster's [stamps](push-stamps.md) as well. An HTTP proxy that adds no header cannot be recognized, so every push needs an advertisement
 after the last identical push. A copy through such a proxy still passes if the same token advertises between the two transmissions.
+Remembering pushes for longer would not end that, because a restart of the proxy is the likeliest cause of a copy. Giving every push a stamp would. But git with a credential helper could then
+repeat an update only twice a day, the loser of two identical updates would get an unknown outcome, and each push would pay the owner's check. That is not built.
 
 ## Two requests for a fetch
 
