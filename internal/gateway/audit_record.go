@@ -26,7 +26,7 @@ func (c *call) describeChange() *model.AuditRecord {
 	record := &model.AuditRecord{
 		Method: c.method, Path: auth.RedactTokens(formatAuditPath(c.request.URL)), RequestID: c.id,
 		ClientAddress: findClientAddress(c.request, c.config.TrustedProxies).String(),
-		TokenID:       c.Claims.ID, TokenLabel: auth.RedactTokens(c.Claims.Label),
+		TokenID:       c.Claims.ID, TokenLabel: auth.RedactTokens(c.Claims.Label), ChargedRepo: c.Claims.Repo,
 	}
 	if c.input != nil {
 		body, _ := json.Marshal(c.input) // input was decoded from JSON.

@@ -39,6 +39,8 @@ type AuditRecord struct {
 	TokenID       TokenID `msg:"k,omitzero"`
 	TokenLabel    string  `msg:"l,omitempty"`
 	IssuedTokenID TokenID `msg:"s,omitzero"`
+	// ChargedRepo is the repository of the caller's token, or zero for a namespace token and the admin token.
+	ChargedRepo RepoID `msg:"c,omitzero"`
 }
 
 // ExpiryMethod is the AuditRecord.Method of an expiry.

@@ -332,8 +332,8 @@ func (z AuditPosition) Msgsize() (s int) {
 func (z *AuditRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Namespace == "" {
 		zb0001Len--
@@ -374,6 +374,10 @@ func (z *AuditRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.IssuedTokenID.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.ChargedRepo.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -438,6 +442,11 @@ func (z *AuditRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "s"
 			o = append(o, 0xa1, 0x73)
 			o = msgp.AppendBytes(o, (z.IssuedTokenID)[:])
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "c"
+			o = append(o, 0xa1, 0x63)
+			o = msgp.AppendBytes(o, (z.ChargedRepo)[:])
 		}
 	}
 	return
@@ -543,6 +552,12 @@ func (z *AuditRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IssuedTokenID")
 				return
 			}
+		case "c":
+			bts, err = msgp.ReadExactBytes(bts, (z.ChargedRepo)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ChargedRepo")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -557,7 +572,7 @@ func (z *AuditRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AuditRecord) Msgsize() (s int) {
-	s = 1 + 2 + msgp.StringPrefixSize + len(z.Namespace) + 2 + msgp.StringPrefixSize + len(z.RepoName) + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Int64Size + 2 + msgp.Uint8Size + 2 + msgp.StringPrefixSize + len(z.Method) + 2 + msgp.StringPrefixSize + len(z.Path) + 2 + msgp.StringPrefixSize + len(z.Body) + 2 + msgp.StringPrefixSize + len(z.RequestID) + 2 + msgp.StringPrefixSize + len(z.ClientAddress) + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.TokenLabel) + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	s = 1 + 2 + msgp.StringPrefixSize + len(z.Namespace) + 2 + msgp.StringPrefixSize + len(z.RepoName) + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Int64Size + 2 + msgp.Uint8Size + 2 + msgp.StringPrefixSize + len(z.Method) + 2 + msgp.StringPrefixSize + len(z.Path) + 2 + msgp.StringPrefixSize + len(z.Body) + 2 + msgp.StringPrefixSize + len(z.RequestID) + 2 + msgp.StringPrefixSize + len(z.ClientAddress) + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.TokenLabel) + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }
 

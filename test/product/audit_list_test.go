@@ -1,17 +1,19 @@
 package product
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -128,24 +130,32 @@ func TestAuditRecordsOfAClusterOperationAreInOrder(t *testing.T) {
 	require.Equal(t, expected, slices.Concat(slices.Collect(maps.Values(outcomesByRequest))...))
 }
 
-func TestAuditRecordsOfOneTokenAreBounded(t *testing.T) {
+func TestAuditRecordsOfARepositoryAreBounded(t *testing.T) {
 	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 1})
-	const maxBytes = 64 << 10
-	base := decodeJSON[api.Repository](t, f.requireStatus(201, f.AdminToken, "POST", "/v1/repos", api.CreateRequest{Name: "team/app", MaxBytes: maxBytes}))
-	agent := testcluster.NewClient(t, f.Nodes[0].URL, base.Token)
-	fork := api.ForkRequest{Name: "team/fork", Labels: map[string]string{}}
+	const limitBytes, recordBytes, clientCount = 16 << 20, 8 << 10, 32
+	base := decodeJSON[api.Repository](t, f.requireStatus(201, f.AdminToken, "POST", "/v1/repos", api.CreateRequest{Name: "team/app", MaxBytes: 64 << 10}))
+	labels := map[string]string{}
 	for index := range 16 {
-		fork.Labels[fmt.Sprint("key", index)] = strings.Repeat("x", 200)
+		labels[fmt.Sprint("key", index)] = strings.Repeat("<", 200) // JSON escapes each, which fills the record.
 	}
-	for range 64 {
-		if agent.TryCall("POST", "/v1/repos/team/app/forks", fork, nil) != nil {
-			break
-		}
-		f.requireStatus(204, f.AdminToken, "DELETE", "/v1/repos/team/fork?purge=true", nil)
+	update, agent := map[string]any{"labels": labels}, testcluster.NewClient(t, f.Nodes[0].URL, base.Token)
+	var acceptedCount atomic.Int64
+	var clients sync.WaitGroup
+	for range clientCount {
+		clients.Go(func() {
+			for acceptedCount.Load() < 2*limitBytes/recordBytes {
+				if err := agent.TryCall("PATCH", "/v1/repos/team/app", update, nil); err == nil {
+					acceptedCount.Add(1)
+				} else if response, isAnswered := errors.AsType[*testcluster.Response](err); !isAnswered || response.StatusCode != 429 {
+					return
+				}
+			}
+		})
 	}
-	byteCount := 0
-	for _, record := range f.Nodes[0].ListAuditRecords("team") {
-		byteCount += len(record.Body)
-	}
-	knownbug.ExpectFailure(t, "no quota covers audit records", func(t require.TestingT) { require.Less(t, byteCount, 2*maxBytes) })
+	clients.Wait()
+	require.InEpsilon(t, limitBytes/recordBytes, acceptedCount.Load(), 0.1)
+	require.ErrorContains(t, agent.TryCall("PATCH", "/v1/repos/team/app", update, nil), "audit records")
+	require.ErrorContains(t, agent.TryCall("POST", "/v1/repos/team/app/forks", api.ForkRequest{Name: "team/fork"}, nil), "audit records")
+	f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/team/app", update)
+	agent.DeleteRepository("team/app")
 }

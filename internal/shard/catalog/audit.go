@@ -16,6 +16,8 @@ const (
 	auditRetention = 72 * time.Hour
 	// auditExpiryStep rounds the deadlines of records up, so that one Expire removes many.
 	auditExpiryStep = 10 * time.Second
+	// auditRecordOverheadBytes covers the key, the short fields and the expiry row of a record.
+	auditRecordOverheadBytes = 256
 )
 
 func makeAuditPrefix(namespace string) string { return auditTable + namespace + "/" }
@@ -111,7 +113,20 @@ func (c *Catalog) addAuditRecord(record *model.AuditRecord, now int64) {
 	c.raiseNumber(auditSealKey, sequence)
 	key, step := appendNumber(makeAuditPrefix(record.Namespace), sequence), auditExpiryStep.Milliseconds()
 	c.insertRow(key, record)
+	c.updateAuditUsage(record, 1)
 	c.scheduleExpiry((now/step+1)*step+auditRetention.Milliseconds(), key)
+}
+
+// updateAuditUsage adds the size of record, multiplied by sign, to the usage of record.ChargedRepo.
+func (c *Catalog) updateAuditUsage(record *model.AuditRecord, sign int64) {
+	if record != nil && !record.ChargedRepo.IsZero() {
+		c.addTokenUsage(auditUsageTable, model.TokenID(record.ChargedRepo), sign*int64(auditRecordOverheadBytes+len(record.Path)+len(record.Body)))
+	}
+}
+
+// GetAuditUsage returns the bytes of this shard's audit records that are charged to the repository id.
+func (c *Catalog) GetAuditUsage(id model.RepoID) int64 {
+	return c.getTokenUsage(auditUsageTable, model.TokenID(id))
 }
 
 // GetAuditSeal returns a sequence number that every future record of the shard exceeds.
@@ -122,6 +137,7 @@ func (c *Catalog) GetAuditReservation() uint64 { return c.getNumber(auditReserva
 
 func (c *Catalog) removeAuditRecord(key string) {
 	namespace, sequence, _ := strings.Cut(key[len(auditTable):], "/")
+	c.updateAuditUsage(getRow[model.AuditRecord](&c.overlay, key), -1)
 	c.removeRow(key)
 	c.raiseNumber(expiredAuditTable+namespace, parseNumber(sequence))
 }

@@ -23,6 +23,7 @@ const (
 	auditReservationKey    = "R" // -> numberRow (see GetAuditReservation)
 	auditTable             = "A" // namespace, "/", sequence number -> model.AuditRecord
 	expiredAuditTable      = "B" // namespace -> numberRow (sequence number of its last expired audit record)
+	auditUsageTable        = "Q" // repository id -> numberRow (bytes of the audit records that are charged to it)
 	keptTokenTable         = "K" // token id -> numberRow (unused); present once the revocation of its kept tokens is audited
 	extentTable            = "b" // repository id, extent id -> extentRow
 	collectionTable        = "c" // kind of task, its arguments -> cursorRow

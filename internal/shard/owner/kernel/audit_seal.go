@@ -10,7 +10,6 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
-	"gitfleet/internal/storage/diskspace"
 )
 
 const (
@@ -113,13 +112,4 @@ func SealAuditLogs(leaders []Leader, sequence uint64) error {
 		}
 	}
 	return group.Wait()
-}
-
-// CheckSpaceForAudit keeps a change that a token can repeat without end from taking the space that deletions need.
-// record may be nil.
-func (l Leader) CheckSpaceForAudit(record *model.AuditRecord) error {
-	if record == nil {
-		return nil
-	}
-	return l.Config.Disk.CheckOwnerSpace(diskspace.MinForAuditedChanges)
 }

@@ -18,7 +18,7 @@ func (l Leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 		if err := c.CheckAttemptStart(call.Attempt); err != nil {
 			return err
 		}
-		return kernel.CheckTargetToken(c, &request.Target)
+		return cmp.Or(kernel.CheckTargetToken(c, &request.Target), l.CheckAuditLimit(c, request.Target.Audit, request.Idempotency))
 	})
 	if err != nil {
 		return nil, err
@@ -97,18 +97,16 @@ func (l Leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 		if err != nil {
 			return err
 		}
-		return c.CheckAttemptStart(call.Attempt)
+		if command.Delete == nil && command.EndRestoreWindow == nil {
+			err = cmp.Or(l.CheckSpaceForAudit(call.Target.Audit), l.CheckAuditLimit(c, call.Target.Audit, nil))
+		}
+		return cmp.Or(c.CheckAttemptStart(call.Attempt), err)
 	})
 	if err != nil {
 		return nil, err
 	}
 	if idempotencyRecord != nil {
 		return &shardapi.WriteResponse{Result: idempotencyRecord, Index: call.Attempt.BaseIndex, IsReplay: true}, nil
-	}
-	if command.Delete == nil && command.EndRestoreWindow == nil {
-		if err := l.CheckSpaceForAudit(call.Target.Audit); err != nil {
-			return nil, err
-		}
 	}
 	command.Audit = call.Target.Audit
 	return l.ProposeAttempt(l.RequireToken(command, &call.Target), call.Attempt, call.Idempotency)
