@@ -23,7 +23,8 @@ func TestAuditRecords_ofARepositoryAreLimitedUntilTheyExpire(t *testing.T) {
 	mintToken := func(charged model.RepoID, index byte) error {
 		record := &model.AuditRecord{Namespace: "a", Body: strings.Repeat("x", kernel.MinIdempotencyLimitBytes/recordCount), ChargedRepo: charged}
 		return getError(callNode(n, shardapi.IdempotencyRecord, &shardapi.IdempotencyRecordCall{
-			Name: target.Name, TokenID: model.NewTokenID(1), Idempotency: model.Idempotency{Key: [16]byte{index}}, Put: true, Audit: record,
+			Name: target.Name, TokenID: model.NewTokenID(1), Idempotency: model.Idempotency{Key: [16]byte{index}}, Put: true,
+			IdempotencyRecord: []byte("claims"), Audit: record,
 		}))
 	}
 	for index := range byte(recordCount) {
