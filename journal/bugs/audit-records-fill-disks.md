@@ -1,13 +1,13 @@
 # A repository token could fill the disks with audit records
 
-A `write` token that changed a label in a loop added up to 16 KiB to three disks with each request, for 72 hours, whatever its repository's quota was.
+A `write` token that forked and deleted in a loop added up to 16 KiB to three disks with each fork, for 72 hours, whatever its repository's quota was.
 
 ## Fix
 
 Each record names the repository of the caller's token, and the catalog keeps the bytes of each repository's records until they expire.
-Beyond the limit of its idempotency records, a repository's tokens can no longer fork, change settings, restore or mint. A repeated `Idempotency-Key` still gets its result.
-Deletions, revocations and collections are charged but never refused: each frees space or needs an earlier refusable change, or a push.
-`TestAuditRecordsOfARepositoryAreBounded` stops after 16 MiB, and did not stop before.
+Beyond the limit of its idempotency records, a repository's tokens can no longer fork. A repeated `Idempotency-Key` still gets its result.
+Their other changes, a deletion and a revocation, happen once each and are never refused.
+`TestAuditRecordsOfARepositoryAreBounded` stops at one shard's share, and did not stop before.
 
 | Option | Verdict |
 | --- | --- |

@@ -1,13 +1,10 @@
 package product
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -131,31 +128,27 @@ func TestAuditRecordsOfAClusterOperationAreInOrder(t *testing.T) {
 }
 
 func TestAuditRecordsOfARepositoryAreBounded(t *testing.T) {
-	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 1})
-	const limitBytes, recordBytes, clientCount = 16 << 20, 8 << 10, 32
-	base := decodeJSON[api.Repository](t, f.requireStatus(201, f.AdminToken, "POST", "/v1/repos", api.CreateRequest{Name: "team/app", MaxBytes: 64 << 10}))
-	labels := map[string]string{}
+	const shardCount, limitBytes = 32, 16 << 20
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: shardCount, NodeFlags: []string{"--max-repository-bytes=1MiB"}})
+	agent := testcluster.NewClient(t, f.Nodes[0].URL, f.Nodes[0].CreateRepository("team/app").Token)
+	fork := api.ForkRequest{Name: "team/fork", Labels: map[string]string{}}
+	require.NotEqual(t, model.FindShard("team/app", shardCount), model.FindShard(fork.Name, shardCount))
 	for index := range 16 {
-		labels[fmt.Sprint("key", index)] = strings.Repeat("<", 200) // JSON escapes each, which fills the record.
+		fork.Labels[fmt.Sprint("key", index)] = strings.Repeat("<", 200) // JSON escapes each, which fills the record.
 	}
-	update, agent := map[string]any{"labels": labels}, testcluster.NewClient(t, f.Nodes[0].URL, base.Token)
-	var acceptedCount atomic.Int64
-	var clients sync.WaitGroup
-	for range clientCount {
-		clients.Go(func() {
-			for acceptedCount.Load() < 2*limitBytes/recordBytes {
-				if err := agent.TryCall("PATCH", "/v1/repos/team/app", update, nil); err == nil {
-					acceptedCount.Add(1)
-				} else if response, isAnswered := errors.AsType[*testcluster.Response](err); !isAnswered || response.StatusCode != 429 {
-					return
-				}
-			}
-		})
+	var err error
+	for range 128 {
+		if err = agent.TryCall("POST", "/v1/repos/team/app/forks", fork, nil); err != nil {
+			break
+		}
+		f.requireStatus(204, f.AdminToken, "DELETE", "/v1/repos/team/fork?purge=true", nil)
 	}
-	clients.Wait()
-	require.InEpsilon(t, limitBytes/recordBytes, acceptedCount.Load(), 0.1)
-	require.ErrorContains(t, agent.TryCall("PATCH", "/v1/repos/team/app", update, nil), "audit records")
-	require.ErrorContains(t, agent.TryCall("POST", "/v1/repos/team/app/forks", api.ForkRequest{Name: "team/fork"}, nil), "audit records")
-	f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/team/app", update)
+	require.ErrorContains(t, err, "audit records")
+	byteCount := 0
+	for _, record := range f.Nodes[0].ListAuditRecords("team") {
+		byteCount += len(record.Body)
+	}
+	require.InEpsilon(t, limitBytes/shardCount, byteCount, 0.1)
+	f.requireStatus(201, f.AdminToken, "POST", "/v1/repos/team/app/forks", fork)
 	agent.DeleteRepository("team/app")
 }

@@ -16,7 +16,8 @@ func (l Leader) CheckSpaceForAudit(record *model.AuditRecord) error {
 	return l.Config.Disk.CheckOwnerSpace(diskspace.MinForAuditedChanges)
 }
 
-// CheckAuditLimit fails if the tokens of record.ChargedRepo have used up their share of this shard's audit records,
+// CheckAuditLimit precedes a fork, the only audited change that a repository token can repeat.
+// It fails if the tokens of record.ChargedRepo have used up their share of this shard's audit records,
 // unless the request repeats idempotency. Both may be nil. Requests that have passed the check can exceed the limit by their own records.
 func (l Leader) CheckAuditLimit(c *catalog.Catalog, record *model.AuditRecord, idempotency *model.Idempotency) error {
 	if record == nil || record.ChargedRepo.IsZero() {

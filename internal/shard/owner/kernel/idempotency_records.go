@@ -33,10 +33,7 @@ func (l Leader) ExchangeIdempotencyRecord(ctx context.Context, call *shardapi.Id
 }
 
 func (l Leader) PutIdempotencyRecord(ctx context.Context, target *shardapi.Target, call *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {
-	checkLimits := func(c *catalog.Catalog) error {
-		return cmp.Or(l.CheckIdempotencyLimit(c, target, &call.Idempotency), l.CheckAuditLimit(c, call.Audit, &call.Idempotency))
-	}
-	if err := l.CheckWrite(ctx, checkLimits); err != nil {
+	if err := l.CheckWrite(ctx, func(c *catalog.Catalog) error { return l.CheckIdempotencyLimit(c, target, &call.Idempotency) }); err != nil {
 		return nil, err
 	}
 	if err := l.CheckSpaceForAudit(call.Audit); err != nil {

@@ -97,16 +97,18 @@ func (l Leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 		if err != nil {
 			return err
 		}
-		if command.Delete == nil && command.EndRestoreWindow == nil {
-			err = cmp.Or(l.CheckSpaceForAudit(call.Target.Audit), l.CheckAuditLimit(c, call.Target.Audit, nil))
-		}
-		return cmp.Or(c.CheckAttemptStart(call.Attempt), err)
+		return c.CheckAttemptStart(call.Attempt)
 	})
 	if err != nil {
 		return nil, err
 	}
 	if idempotencyRecord != nil {
 		return &shardapi.WriteResponse{Result: idempotencyRecord, Index: call.Attempt.BaseIndex, IsReplay: true}, nil
+	}
+	if command.Delete == nil && command.EndRestoreWindow == nil {
+		if err := l.CheckSpaceForAudit(call.Target.Audit); err != nil {
+			return nil, err
+		}
 	}
 	command.Audit = call.Target.Audit
 	return l.ProposeAttempt(l.RequireToken(command, &call.Target), call.Attempt, call.Idempotency)
