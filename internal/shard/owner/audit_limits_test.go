@@ -21,7 +21,9 @@ func TestAuditRecords_ofARepositoryAreLimitedUntilTheyExpire(t *testing.T) {
 	requireCommand(t, l, catalog.Command{Update: &catalog.Update{Repo: target.ID, Settings: model.RepoSettings{MaxBytes: new(int64(4096))}}})
 	record := &model.AuditRecord{Namespace: "a", Body: strings.Repeat("x", kernel.MinIdempotencyLimitBytes/recordCount), ChargedRepo: target.ID}
 	checkLimit := func(record *model.AuditRecord, keyIndex byte) error {
-		return queryCatalog(t, l, func(c *catalog.Catalog) error { return l.CheckAuditLimit(c, record, &model.Idempotency{Key: [16]byte{keyIndex}}) })
+		return queryCatalog(t, l, func(c *catalog.Catalog) error {
+			return l.CheckAuditLimit(c, record, &model.Idempotency{Key: [16]byte{keyIndex}})
+		})
 	}
 	for index := range byte(recordCount) {
 		require.NoError(t, checkLimit(record, index))
