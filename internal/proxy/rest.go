@@ -74,7 +74,7 @@ func (c *call) forwardWrite() {
 		case result == answered && (interruption == nil || c.relay.head.StatusCode < http.StatusMultipleChoices):
 			c.sendResponse()
 		case result == answered:
-			c.sendUnknownOutcome(errors.Join(interruption, c.relay.describeResponse()))
+			c.sendUnknownOutcome(errors.Join(c.relay.describeResponse(), interruption))
 		case (c.isRepeatable || interruption == nil) && c.waitToRetry(result):
 			continue
 		case interruption != nil:

@@ -190,6 +190,16 @@ A run without a restore window, with `keep_derived=true` and with misplaced land
 | Tokens and retries | Token expiry, `read_repos`, feeds of a revoked token, and replays that are older than 300 requests |
 | Failover | That a kill or pause does not reach clients. *No failure* covers only the partial failures |
 
+## Independent review of changed tests, from e6fe616 to 6721651
+
+| Change | Verdict |
+| --- | --- |
+| The simulation requires sleep at the end, reuses bases and plants one more bug | Stricter. It now plans at the newest cluster version, so no history covers a planner without `Former` |
+| `syncfs` is delayed and failed like `fsync`; three faults of repairs, `slow-node` and the busy repository are new | Stricter. The busy repository now needs a batch pack before each fault |
+| Seven planted bugs follow moved code | Each still plants the same bug, and a new test notices an outdated patch |
+| `TestProxies_hideTheLossOfANode` excused every REST commit with `outcome_unknown` | **Weaker than the promise**: it also excused a proxy that gave up. It now excuses only a repetition that got 409. My first pattern failed a run, because the client truncates the message before that status, so the proxy now names the status first |
+| The message for a repeated probe changed, and the checker's pattern did not | **Weaker**: [that check was inactive](../bugs/ban-after-damaged-records.md#the-unknown-outcome-during-no-workers). It is restored |
+
 ## Independent review of changed tests, on ff937f3
 
 | Commit | Change | Verdict |

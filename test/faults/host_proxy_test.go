@@ -5,6 +5,7 @@ import (
 	"flag"
 	"io"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,6 +20,9 @@ import (
 )
 
 var hostProxyCount = flag.Int("proxies", 0, "number of `gitfleet proxy` processes that carry the load of any test")
+
+// conflictingRepetitionPattern matches an interrupted REST commit whose repetition has lost a race. Its outcome is unknown by design.
+var conflictingRepetitionPattern = regexp.MustCompile(`"outcome_unknown","message":"gitfleet proxy: [^"]*also later: HTTP 409: `)
 
 // tunnelRelay is a TCP load balancer for the first proxy, which therefore has no direct route.
 type tunnelRelay struct {
@@ -111,8 +115,7 @@ func TestProxies_hideTheLossOfANode(t *testing.T) {
 	permanent, checkedCount := h.load.ListPermanentNames(), 0
 	for _, operation := range h.load.ListOperations() {
 		isProxied := slices.Contains(h.listURLs(), operation.URL)
-		// The proxy cannot resolve an interrupted REST commit, and says so.
-		isCheckedPush := operation.Kind == history.Push && (!operation.IsRESTCommit || !strings.Contains(operation.Error, `"outcome_unknown"`))
+		isCheckedPush := operation.Kind == history.Push && (!operation.IsRESTCommit || !conflictingRepetitionPattern.MatchString(operation.Error))
 		if isProxied && (operation.Kind == history.Read || isCheckedPush && slices.Contains(permanent, operation.Name)) {
 			assert.NotContains(t, []history.Outcome{history.Failed, history.Unknown}, operation.Outcome, "%s", operation)
 			checkedCount++
