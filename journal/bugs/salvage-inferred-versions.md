@@ -13,7 +13,7 @@ It prefers a database to the log only if that continues the log's history.
 | A database of a dropped history had more effects than the log, and replaced the log's acknowledged pushes | Its version at the log's sequence number must have the log's effect id. If that version is pruned, the repository must have had no forced recovery |
 | A database that was ahead of the log had the first push, but the backup got SHA-1 and `main` | Both settings are inferred from the refs |
 | A fork without its catalog was saved without its ancestors | The first check also covers every version without a record |
-| The databases of a snapshot were not read if the node had stopped between storing its catalog and moving them | They are read from the sealed directory |
+| The databases of a snapshot were not read if the node had stopped between storing its catalog and moving them | They are read from the sealed directory. The [deltas of a low disk](interrupted-snapshots.md#below-1-gib-free) are decoded into a temporary one |
 
 Rejected: checking every repository, because a recorded lineage needs no check, and a false alarm would omit pushes.
 Also rejected: keeping the broken fork with a warning, because `backup verify` would then accept a backup that cannot be cloned. Its layer stays in the store, and the directory can be salvaged again.
@@ -23,8 +23,3 @@ Also rejected: keeping the broken fork with a warning, because `backup verify` w
 An index does not name the blobs and subtrees that its trees take from older packs, so a fork that had merged a file from a branch which its ancestor later
 collected passed the check. The salvage now opens the lineage in the store as an object database, and reads each tree of the layers that follow the replaced ancestor.
 The ancestor's own trees are skipped, so the cost follows the fork's size. `TestSalvage_omitsAForkWithAFileThatTheLaterAncestorLacks` failed before.
-
-## Open
-
-- On a [low disk](interrupted-snapshots.md#below-1-gib-free), a sealed database is a difference from the local file, which salvage does not apply. It names the repository.
-  `TestSalvage_readsTheDatabasesOfAHalfInstalledSnapshot` has the expected failure.

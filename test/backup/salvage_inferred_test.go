@@ -16,7 +16,6 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalogdb"
 	"gitfleet/internal/storage/backup"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/repodb"
 	"gitfleet/internal/worker/repodb/pagedelta"
 	"gitfleet/test/testcluster"
@@ -155,8 +154,9 @@ func TestSalvage_readsTheDatabasesOfAHalfInstalledSnapshot(t *testing.T) {
 	require.NoError(t, os.WriteFile(sealed+"-0.delta", delta.Bytes(), 0o600))
 	f.useEmptyStore()
 	_, err = f.salvageDirectory(directory)
-	knownbug.ExpectFailure(t, "salvage does not apply the deltas of a snapshot", func(t require.TestingT) { require.NoError(t, err) })
-	require.ErrorContains(t, err, "team/app")
+	require.NoError(t, err)
+	f.restoreVerified(f, "team/app", "delta/app")
+	f.requireIntact("delta/app", refs)
 }
 
 func TestSalvage_omitsAForkWithAFileThatTheLaterAncestorLacks(t *testing.T) {

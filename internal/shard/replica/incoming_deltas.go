@@ -20,8 +20,8 @@ import (
 // keeps the inode of the local file, and NAME-EFFECTID.delta, which has the pages that the local file lacks.
 
 const (
-	baseSuffix  = "-base"
-	deltaSuffix = ".delta"
+	baseSuffix  = pagedelta.BaseSuffix
+	deltaSuffix = pagedelta.DeltaSuffix
 	// minFreeBytesForDeltas keeps deltas from stopping the writes of the node's other shards.
 	minFreeBytesForDeltas = diskspace.MinForWrites + 32<<20
 )
@@ -65,30 +65,12 @@ func (r *Replica) copyDatabaseDelta(ctx context.Context, source model.NodeID, la
 
 // installDelta replaces a local database with the target of a sealed delta, and frees the space of the delta and its base.
 func (r *Replica) installDelta(deltaPath string) error {
-	sealedPath := deltaPath[:strings.LastIndexByte(deltaPath, '-')]
+	sealedPath := pagedelta.GetTargetPath(deltaPath)
 	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
 	temporaryPath := sealedPath + "-decoded"
-	err := decodeDelta(temporaryPath, sealedPath+baseSuffix, deltaPath)
+	err := pagedelta.DecodeFile(temporaryPath, deltaPath)
 	if err == nil {
 		err = errors.Join(os.Rename(temporaryPath, filepath.Join(directory, filepath.Base(sealedPath))), durable.SyncDirectory(directory))
 	}
 	return errors.Join(err, os.Remove(deltaPath), os.Remove(sealedPath+baseSuffix), os.RemoveAll(temporaryPath))
-}
-
-func decodeDelta(targetPath, basePath, deltaPath string) error {
-	base, err := os.Open(basePath)
-	if err != nil {
-		return err
-	}
-	defer base.Close()
-	delta, err := os.Open(deltaPath)
-	if err != nil {
-		return err
-	}
-	defer delta.Close()
-	target, err := os.OpenFile(targetPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(pagedelta.Decode(target, base, delta), target.Sync(), target.Close())
 }

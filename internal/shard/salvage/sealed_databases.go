@@ -4,17 +4,25 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/repodb"
+	"gitfleet/internal/worker/repodb/pagedelta"
 )
 
 // linkSealedDatabases makes the databases of the snapshot at index readable, if the node has stored that snapshot's
-// catalog and has not moved all of them yet. It links their directory into d.linkDirectory, which has the layout of
-// a data directory.
+// catalog and has not moved all of them yet. It links them into d.linkDirectory, which has the layout of
+// a data directory, and decodes those that are deltas.
 func (d *Disk) linkSealedDatabases(shard model.ShardID, index uint64) error {
 	sealed, err := filepath.Abs(repodb.GetSealedDirectory(d.directory, shard, index))
-	if _, statErr := os.Stat(sealed); err != nil || errors.Is(statErr, os.ErrNotExist) {
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(sealed)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if d.linkDirectory == "" {
@@ -22,8 +30,20 @@ func (d *Disk) linkSealedDatabases(shard model.ShardID, index uint64) error {
 			return err
 		}
 	}
-	link := repodb.GetShardDirectory(d.linkDirectory, shard)
-	return errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.Symlink(sealed, link))
+	directory := repodb.GetShardDirectory(d.linkDirectory, shard)
+	err = os.MkdirAll(directory, 0o700)
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasSuffix(name, pagedelta.DeltaSuffix) {
+			// Without the result, the repository is read from its former database, and reported.
+			outputPath := filepath.Join(directory, pagedelta.GetTargetPath(name))
+			if _, statErr := os.Lstat(outputPath); statErr != nil && pagedelta.DecodeFile(outputPath, filepath.Join(sealed, name)) != nil {
+				err = errors.Join(err, os.RemoveAll(outputPath))
+			}
+		} else if !strings.Contains(name, "-") { // ReadDir sorts it before its deltas, so none is decoded through this link.
+			err = errors.Join(err, os.Symlink(filepath.Join(sealed, name), filepath.Join(directory, name)))
+		}
+	}
+	return err
 }
 
 // getDatabaseRoot returns the data directory that has the database of id.
