@@ -577,11 +577,12 @@ paths:
       summary: Continue every shard without the lost nodes, and ban their disks
       parameters:
         - { name: lost, in: query, required: true, description: "The names of the nodes, separated by commas.", schema: { type: string } }
+        - { name: survivors, in: query, required: true, description: "The number of nodes that are running on their own disks.", schema: { type: integer, minimum: 1 } }
         - { name: accept_data_loss, in: query, required: true, description: "Must be true.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/IdempotencyKey" }
       responses:
         "200":
-          description: Writes that only the lost nodes stored are lost. The request is refused with 409 if another node does not answer.
+          description: Writes that only the lost nodes stored are lost. The request is refused with 409 if another node does not answer, or if the serving node knows fewer survivors.
           content: { application/json: { schema: { $ref: "#/components/schemas/RecoveryResult" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/shards/{shard}/recreate:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -44,8 +45,10 @@ func (c *Client) ForceRemoveNode(ctx context.Context, node string) error {
 
 // ForceRecover makes every shard continue without the lost nodes, and bans their disks.
 // Writes that only those nodes stored are lost. It can take minutes, and waits like CollectGarbage.
-func (c *Client) ForceRecover(ctx context.Context, lost ...string) (*api.RecoveryResult, error) {
-	query, result := buildQuery("lost", strings.Join(lost, ","), "accept_data_loss", "true"), new(api.RecoveryResult)
+// It changes nothing if the serving node knows fewer than survivorCount members that are not lost.
+func (c *Client) ForceRecover(ctx context.Context, survivorCount int, lost ...string) (*api.RecoveryResult, error) {
+	query := buildQuery("lost", strings.Join(lost, ","), "survivors", strconv.Itoa(survivorCount), "accept_data_loss", "true")
+	result := new(api.RecoveryResult)
 	waiting, closeConnections := c.withoutResponseTimeout()
 	defer closeConnections()
 	if err := waiting.sendWithKey(ctx, &request{method: http.MethodPost, path: "/v1/cluster/force-recover", query: query}, nil, result); err != nil {

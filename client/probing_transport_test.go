@@ -86,7 +86,7 @@ func TestClient_waitsForASlowRecoveryCommand(t *testing.T) {
 		transport := &http.Transport{DialContext: dial, ResponseHeaderTimeout: 20 * time.Second}
 		c, err := New(Config{URLs: []string{"http://n0.test"}, HTTPClient: &http.Client{Transport: transport}})
 		require.NoError(t, err)
-		_, err = c.ForceRecover(t.Context(), "n1", "n2")
+		_, err = c.ForceRecover(t.Context(), 1, "n1", "n2")
 		require.NoError(t, err)
 		require.ErrorContains(t, c.RecreateShard(t.Context(), 1), "answered 200 OK") // A node would send 204.
 	})

@@ -15,6 +15,7 @@ const dataLossUsage = "confirm that acknowledged writes may be lost"
 
 func newForceRecoverCommand() *cobra.Command {
 	var lost []string
+	var survivorCount int
 	var acceptsDataLoss bool
 	command := newClientCommand("force-recover", "Continue every shard without the lost nodes, and ban their disks", func(s *session, _ []string) error {
 		if len(lost) == 0 {
@@ -23,7 +24,11 @@ func newForceRecoverCommand() *cobra.Command {
 		if !acceptsDataLoss {
 			return fmt.Errorf("acknowledged writes that only %s store will be lost: confirm with --accept-data-loss", strings.Join(lost, " and "))
 		}
-		result, err := s.client.ForceRecover(s.ctx, lost...)
+		if survivorCount < 1 {
+			return errors.New("--survivors is missing: expected the number of nodes that are running on their own disks. " +
+				"Count your machines, because the status of a node that was down may omit some")
+		}
+		result, err := s.client.ForceRecover(s.ctx, survivorCount, lost...)
 		if err != nil {
 			return err
 		}
@@ -31,11 +36,12 @@ func newForceRecoverCommand() *cobra.Command {
 	})
 	command.Args = func(_ *cobra.Command, arguments []string) error {
 		if len(arguments) > 0 {
-			return errors.New("force-recover takes no shard. Name the lost nodes: gitfleet force-recover --lost NODE[,NODE] --accept-data-loss")
+			return errors.New("force-recover takes no shard. Name the lost nodes: gitfleet force-recover --lost NODE[,NODE] --survivors COUNT --accept-data-loss")
 		}
 		return nil
 	}
 	command.Flags().StringSliceVar(&lost, "lost", nil, "names of the nodes whose disks are given up")
+	command.Flags().IntVar(&survivorCount, "survivors", 0, "number of nodes that are running on their own disks")
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, dataLossUsage)
 	return command
 }

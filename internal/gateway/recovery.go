@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,10 +28,14 @@ func (s *Server) forceRecover(c *call) error {
 	if slices.Contains(lost, "") {
 		return status.Errorf(status.Invalid, "lost is %.100q: expected the names of the nodes whose disks are given up, separated by commas", c.query.Get("lost"))
 	}
+	survivorCount, err := strconv.Atoi(c.query.Get("survivors"))
+	if err != nil || survivorCount < 1 {
+		return status.Errorf(status.Invalid, "survivors is %.100q: expected the number of nodes that are running on their own disks", c.query.Get("survivors"))
+	}
 	if !acceptsDataLoss {
 		return status.Errorf(status.Invalid, "writes that only the lost nodes store will be lost: confirm with accept_data_loss=true")
 	}
-	recoverShards := func() error { return s.config.Cluster.ForceRecover(c.ctx, lost) }
+	recoverShards := func() error { return s.config.Cluster.ForceRecover(c.ctx, lost, survivorCount) }
 	if c.isReplay, err = s.config.Cluster.RunOnce(c.ctx, c.getIdempotency(), func() error { return s.auditOperation(c, recoverShards) }); err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ type Cluster interface {
 	SetMaintenance(ctx context.Context, name string, duration time.Duration) error
 	RemoveNode(ctx context.Context, name string) error
 	ForceRemoveNode(ctx context.Context, name string) error
-	ForceRecover(ctx context.Context, lostNames []string) error
+	ForceRecover(ctx context.Context, lostNames []string, survivorCount int) error
 	DescribeLosses(ctx context.Context) (*api.RecoveryResult, error)
 	GetClusterID() string
 	GetNodeURL(model.NodeID) string

@@ -15,10 +15,21 @@ All of those were lost. n3 called n2 every second, but only the caller of that e
   Before, a returning node whose seeds and peers were all lost never rejoined.
 - A command that gives data up waits until its node has run for three of those rounds, about 3 s.
 
-The last step is a timeout, so it is no proof: a node cannot await one that it has never heard of. It fails if the later
-members cannot reach it, or their rounds are slow. So the manual has the operator check the list of nodes first.
-`TestForceRecover_throughANodeWithAnOldMapBansNoUnreachableMember` is the expected-failure test.
-A disk that is banned by this mistake keeps its data. The exact alternative is a list of the survivors in the command, which does not scale to hundreds of nodes.
+The last step is a timeout, so it is no proof: a node cannot await one that it has never heard of. With the later member paused, the command still banned it.
+
+## The operator states the number of survivors
+
+Only the operator knows which machines exist, so `force-recover` now requires `--survivors COUNT`, and changes nothing if its survey finds fewer.
+More are accepted, because replacements join as soon as shard 0 has a leader, and then the map is current anyway.
+`TestForceRecover_throughANodeWithAnOldMapBansNoUnreachableMember` gets the refusal, and then recovers every push through the later member.
+
+| Option | Verdict |
+| --- | --- |
+| The names of the survivors | As exact, but impractical with hundreds of nodes |
+| Refuse through a node that has had no placement leader since its start | After a power loss that is every node, and a partitioned node has an old map without a restart |
+| Require the count only while shard 0 has no leader | The command would change its syntax during the emergency |
+
+`recreate-shard` has no count. The manual runs it after `force-recover`, which has then admitted every survivor, and it keeps the wait of 3 s.
 
 ## Other faults of the command
 

@@ -3,7 +3,6 @@ package operations
 import (
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -72,25 +70,28 @@ func TestForceRecover_throughANodeWithAnOldMapBansNoUnreachableMember(t *testing
 	stale.Stop()
 	later := c.AddNode()
 	c.WaitUntilBalanced()
+	data := createDataset(t, later.Client)
+	later.Restart() // It has then stored every push.
+	c.WaitUntilHealthy()
 	later.Pause()
 	for _, node := range lost {
 		node.Kill()
 	}
 
 	stale.Start()
-	stale.ForceRecover(lost...)
-	later.Resume()
-	isBanned := false
+	path := testcluster.GetRecoveryPathWithSurvivors(2, lost...)
 	testcluster.WaitUntil(t, func() error {
-		_, err := os.Stat(filepath.Join(later.DataDirectory, "banned"))
-		if isBanned = err == nil; isBanned {
+		err := stale.TryCall(http.MethodPost, path, nil, nil)
+		require.Error(t, err)
+		if strings.Contains(err.Error(), "knows 1 of the 2 expected survivors") {
 			return nil
 		}
-		return later.TryCall(http.MethodPost, "/v1/repos", api.CreateRequest{Name: "team/later"}, nil)
+		return err
 	})
-	knownbug.ExpectFailure(t, "force-recover bans an unreachable member that the serving node does not know", func(t require.TestingT) {
-		require.False(t, isBanned)
-	})
+	later.Resume()
+	testcluster.WaitUntil(t, func() error { return later.TryCall(http.MethodPost, path, nil, nil) })
+	data.verifyClones(stale.Client)
+	data.pushCommits(later.Client)
 }
 
 // The shard keeps its leader, but only the former disk of a running node had one of its packs.

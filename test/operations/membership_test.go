@@ -90,7 +90,11 @@ func TestDrainAndRemove_refuseUnsafeRequests(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, node.Send(http.MethodDelete, "/v1/cluster/nodes/unknown", nil).StatusCode)
 	require.Equal(t, http.StatusConflict, node.Send(http.MethodPost, testcluster.GetRecoveryPath(c.Nodes[0]), nil).StatusCode)
 	for query, expected := range map[string]int{
-		"accept_data_loss=true&lost=unknown": http.StatusNotFound, "accept_data_loss=true": http.StatusBadRequest, "lost=n0": http.StatusBadRequest,
+		"accept_data_loss=true&survivors=1&lost=unknown": http.StatusNotFound,
+		"accept_data_loss=true&survivors=1":              http.StatusBadRequest,
+		"accept_data_loss=true&survivors=0&lost=n0":      http.StatusBadRequest,
+		"accept_data_loss=true&lost=n0":                  http.StatusBadRequest,
+		"survivors=1&lost=n0":                            http.StatusBadRequest,
 	} {
 		require.Equal(t, expected, node.Send(http.MethodPost, "/v1/cluster/force-recover?"+query, nil).StatusCode, query)
 	}

@@ -135,6 +135,7 @@ func TestCommandLineDrainsAndRemovesNode(t *testing.T) {
 	require.Equal(t, "removed n1\n", cli.runCommand("remove", "n1"))
 	require.Len(t, runJSON[api.Cluster](cli, "status").Nodes, 3)
 	cli.requireFailure("--accept-data-loss", "force-recover", "--lost=n1")
+	cli.requireFailure("--survivors is missing", "force-recover", "--lost=n1", "--accept-data-loss")
 	cli.requireFailure("--lost NODE", "force-recover", "1", "--accept-data-loss")
 	cli.requireFailure("--accept-data-loss", "recreate-shard", "1")
 }

@@ -68,7 +68,7 @@ func TestCommandLine_failsOnResponseOfAnotherServer(t *testing.T) {
 			for _, command := range []string{
 				"repo create team/new", "repo fork team/app team/new", "repo list", "repo show team/app", "repo update team/app --read-only",
 				"repo delete team/app", "repo delete --namespace=team", "token create --repo=team/app", "token revoke 00",
-				"status", "drain n9 --no-wait", "remove n9", "force-recover --lost=n9 --accept-data-loss",
+				"status", "drain n9 --no-wait", "remove n9", "force-recover --lost=n9 --survivors=1 --accept-data-loss",
 			} {
 				expectedMessage := strings.TrimPrefix(serverURL, "https://") + " answered"
 				if name == "truncated JSON" {

@@ -10,13 +10,16 @@ import (
 	"gitfleet/api"
 )
 
-// GetRecoveryPath returns the path and query of a forced recovery without lost.
-func GetRecoveryPath(lost ...*Node) string {
+// GetRecoveryPath returns the path and query of a forced recovery without lost, which expects at least one survivor.
+func GetRecoveryPath(lost ...*Node) string { return GetRecoveryPathWithSurvivors(1, lost...) }
+
+// GetRecoveryPathWithSurvivors is GetRecoveryPath for at least survivorCount survivors.
+func GetRecoveryPathWithSurvivors(survivorCount int, lost ...*Node) string {
 	var names []string
 	for _, node := range lost {
 		names = append(names, node.ID)
 	}
-	return "/v1/cluster/force-recover?accept_data_loss=true&lost=" + strings.Join(names, ",")
+	return fmt.Sprintf("/v1/cluster/force-recover?accept_data_loss=true&survivors=%d&lost=%s", survivorCount, strings.Join(names, ","))
 }
 
 // ForceRecover repeats a forced recovery without lost until it succeeds, because other nodes may still be starting.

@@ -23,8 +23,8 @@ const (
 )
 
 // ForceRecover bans the disks of the named nodes, and makes every shard continue without them. Writes and
-// extents that only they had are lost. It changes nothing unless every other member answers.
-func (s *Service) ForceRecover(ctx context.Context, names []string) error {
+// extents that only they had are lost. It changes nothing unless every other member answers, and those are at least survivorCount.
+func (s *Service) ForceRecover(ctx context.Context, names []string, survivorCount int) error {
 	ctx = context.WithoutCancel(ctx)
 	var lost []model.NodeID
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
@@ -39,10 +39,25 @@ func (s *Service) ForceRecover(ctx context.Context, names []string) error {
 	if err := s.checkSurvivors(surveyed); err != nil {
 		return err
 	}
+	if err := s.checkSurvivorCount(surveyed, survivorCount); err != nil {
+		return err
+	}
 	if err := s.banDisks(ctx, surveyed, s.listSurvivors(surveyed)); err != nil {
 		return err
 	}
 	return s.recoverShards(ctx, surveyed)
+}
+
+// checkSurvivorCount compares the survey with the operator's inventory. Without a placement leader, no node can know
+// that its map has every member, and the command would ban those that it lacks.
+func (s *Service) checkSurvivorCount(surveyed *survey, expectedCount int) error {
+	survivors := slices.DeleteFunc(s.listSurvivors(surveyed), func(node model.NodeID) bool { return slices.Contains(surveyed.lost, node) })
+	if len(survivors) < expectedCount {
+		return status.Errorf(status.Conflict, "node %s knows %d of the %d expected survivors (%.200s), and would ban the others. "+
+			"They may have joined while it was down. Start them, and repeat the command through one of them",
+			s.Identity.Name, len(survivors), expectedCount, s.describeNodes(survivors))
+	}
+	return nil
 }
 
 // checkLost refuses a name that is probably a mistake. A running node counts as lost only if a shard waits for its former disk.

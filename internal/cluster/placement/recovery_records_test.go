@@ -52,6 +52,18 @@ func TestService_CheckSurvivors_awaitsEveryMemberThatIsNotNamed(t *testing.T) {
 	require.Error(t, check(model.ClusterVersion5, m.Nodes[2].ID))
 }
 
+func TestService_CheckSurvivorCount_refusesAMapThatLacksASurvivor(t *testing.T) {
+	m := createMap(3)
+	s := &Service{Config: Config{Directory: openTestDirectory(t, t.TempDir(), m.Nodes[2].ID)}}
+	s.Directory.setMap(m)
+	described := &description{CallerInfo: callerInfo{ClusterID: m.ClusterID}}
+	// The second lost node runs on an empty disk.
+	answers := []nodeAnswer{{Node: m.Nodes[0].ID}, {Node: m.Nodes[1].ID, Description: described}, {Node: m.Nodes[2].ID, Description: described}}
+	surveyed := &survey{observation: newObservation(m, answers), view: s.getMap(), lossCommand: &lossCommand{lost: nodeIDs{m.Nodes[0].ID, m.Nodes[1].ID}}}
+	require.NoError(t, s.checkSurvivorCount(surveyed, 1))
+	require.ErrorContains(t, s.checkSurvivorCount(surveyed, 2), "knows 1 of the 2 expected survivors")
+}
+
 func TestService_reopensNoShardWithoutItsRecord(t *testing.T) {
 	t.Parallel()
 	s := startSystemShard(t)[0]
