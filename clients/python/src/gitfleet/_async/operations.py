@@ -1128,14 +1128,16 @@ class AsyncOperations:
         await self._transport.fetch_bytes(request)
 
     async def force_recover(
-        self, *, lost: str, accept_data_loss: bool, idempotency_key: str | Omitted = OMITTED
+        self, *, lost: str, survivors: int, accept_data_loss: bool, idempotency_key: str | Omitted = OMITTED
     ) -> models.RecoveryResult:
         """Continue every shard without the lost nodes, and ban their disks.
 
         Result: Writes that only the lost nodes stored are lost. The request is refused with 409 if another
-        node does not answer.
+        node does not answer, or if the serving node knows fewer survivors.
 
         lost: The names of the nodes, separated by commas.
+
+        survivors: The number of nodes that are running on their own disks.
 
         accept_data_loss: Must be true.
         """
@@ -1144,7 +1146,7 @@ class AsyncOperations:
             "/v1/cluster/force-recover",
             statuses=(200,),
             media_types=("application/json",),
-            query={"lost": lost, "accept_data_loss": accept_data_loss},
+            query={"lost": lost, "survivors": survivors, "accept_data_loss": accept_data_loss},
             idempotency_key=choose_idempotency_key(idempotency_key),
             is_slow=True,
         )

@@ -1124,14 +1124,16 @@ class Operations:
         self._transport.fetch_bytes(request)
 
     def force_recover(
-        self, *, lost: str, accept_data_loss: bool, idempotency_key: str | Omitted = OMITTED
+        self, *, lost: str, survivors: int, accept_data_loss: bool, idempotency_key: str | Omitted = OMITTED
     ) -> models.RecoveryResult:
         """Continue every shard without the lost nodes, and ban their disks.
 
         Result: Writes that only the lost nodes stored are lost. The request is refused with 409 if another
-        node does not answer.
+        node does not answer, or if the serving node knows fewer survivors.
 
         lost: The names of the nodes, separated by commas.
+
+        survivors: The number of nodes that are running on their own disks.
 
         accept_data_loss: Must be true.
         """
@@ -1140,7 +1142,7 @@ class Operations:
             "/v1/cluster/force-recover",
             statuses=(200,),
             media_types=("application/json",),
-            query={"lost": lost, "accept_data_loss": accept_data_loss},
+            query={"lost": lost, "survivors": survivors, "accept_data_loss": accept_data_loss},
             idempotency_key=choose_idempotency_key(idempotency_key),
             is_slow=True,
         )
