@@ -177,6 +177,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An amended copy suppressed its original](bugs/amended-copy.md)
 - [A refresh could not replace `release` by `release/1.0`](bugs/atomic-replacement.md)
 - [Audit records could fill a disk, hide a parameter and hold a token](bugs/audit-record-contents.md)
+- [A repository token could fill the disks with audit records](bugs/audit-records-fill-disks.md)
 - [A graceful stop dropped queued audit records](bugs/audit-records-lost-at-exit.md)
 - [A crash lost audit records](bugs/audit-records-lost-in-crash.md)
 - [An accepted author time broke `git log`](bugs/author-time-zone.md)
