@@ -27,7 +27,9 @@ func listImports(t *testing.T, field string, patterns ...string) map[string][]st
 
 func TestImports_keepObjectWorkInWorkers(t *testing.T) {
 	// Package read calls uploadpack.ServeStoredPushes, which copies entries without inflating them.
-	allowed := map[string]string{"shard/owner/read": "git/uploadpack"}
+	// Package backup reads trees for a salvage, and runs only in the command line.
+	allowed := map[string]string{"shard/owner/read": "git/uploadpack", "storage/backup": "git/odb"}
+	require.NotContains(t, listImports(t, "Deps", "./node")["node"], "storage/backup")
 	objectPackages := []string{
 		"git/inflate", "git/ingest", "git/odb", "git/repack", "git/revision", "git/revwalk", "git/uploadpack", "git/visibility",
 		"worker/actor", "worker/content",

@@ -36,3 +36,4 @@ Both now use the current message. `TestOperation_IsRepeatedProbe_matchesTheError
 The history of the failed run was not kept, so its second probe is inferred. The checker would now report its absence.
 
 With both fixes on top of 67216512f, the command above passed: 50 faults and 537,694 operations, on twelve cores that other work overloaded.
+It passed again with 434,080 operations after the fixes of temporary files and audit records.
