@@ -668,6 +668,9 @@ components:
     MaxBytes: { type: integer, format: int64, minimum: 0, description: "The limit on size_bytes plus 64 bytes and the name of each ref that is not inherited. In a request, 0 selects the cluster's default." }
     Labels: { type: object, maxProperties: 16, additionalProperties: { type: string, maxLength: 256, description: "At most 256 bytes of UTF-8." } }
     ReadRepos: { type: array, maxItems: 32, items: { type: string }, description: "Further repositories that the token may read. A namespace write token may also fork them." }
+    PushRepos: { type: array, maxItems: 32, items: { type: string }, description: "Further repositories that the token may read and push to, such as submodules. Requires push or write access." }
+    ReadNamespaces: { type: array, maxItems: 32, items: { type: string }, description: "Further namespaces that a namespace token may read. With write access it may also fork their repositories into its own." }
+    MaxForks: { type: integer, format: int64, description: "How many forks a repository write token and the tokens derived from it may create in all. By default 16 for the token of a fork, and otherwise unlimited." }
     PushRefs: { type: array, maxItems: 32, items: { type: string }, description: "The only refs that the token may change, such as refs/heads/agent-7/*. A final * matches any suffix, and an empty list allows none. By default, those that the caller may change." }
     TokenLabel: { type: string, maxLength: 100, description: "Names the token's holder in ref events and in the audit log. At most 100 bytes of UTF-8." }
     ErrorResponse:
@@ -737,7 +740,9 @@ components:
         labels: { $ref: "#/components/schemas/Labels" }
         access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
         read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        push_repos: { $ref: "#/components/schemas/PushRepos" }
         push_refs: { $ref: "#/components/schemas/PushRefs" }
+        max_forks: { $ref: "#/components/schemas/MaxForks" }
         token_label: { $ref: "#/components/schemas/TokenLabel" }
     ForkRequest:
       type: object
@@ -748,6 +753,8 @@ components:
         ttl_seconds: { type: integer, format: int64 }
         ref: { type: string, description: "Keep only this revision and its history; an ambiguous name is refused. With commit, the name of the ref to create." }
         commit: { type: string, description: "Keep only this commit and its history." }
+        refs: { type: object, additionalProperties: { type: string }, description: "Instead of ref and commit: the commit id of each of up to 10,000 full ref names, including the default branch. Keep only these refs and their history." }
+        fork_point: { type: string, description: "The id of a commit in the kept history, which becomes the default base of a diff." }
         keep_tags: { type: boolean, description: "With ref or commit, also keep the tags of the commits in that history." }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
@@ -757,7 +764,9 @@ components:
         labels: { $ref: "#/components/schemas/Labels" }
         access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
         read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        push_repos: { $ref: "#/components/schemas/PushRepos" }
         push_refs: { $ref: "#/components/schemas/PushRefs" }
+        max_forks: { $ref: "#/components/schemas/MaxForks" }
         token_label: { $ref: "#/components/schemas/TokenLabel" }
     UpdateRequest:
       type: object
@@ -884,11 +893,14 @@ components:
       additionalProperties: false
       required: [access]
       properties:
-        repo: { type: string, description: "Exactly one of repo and namespace is required." }
+        repo: { type: string, description: "Exactly one of repo and namespace is required, except that a monitor token has neither." }
         namespace: { type: string }
-        access: { type: string, enum: [read, push, write] }
+        access: { type: string, enum: [read, push, write, monitor] }
+        read_namespaces: { $ref: "#/components/schemas/ReadNamespaces" }
         read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        push_repos: { $ref: "#/components/schemas/PushRepos" }
         push_refs: { $ref: "#/components/schemas/PushRefs" }
+        max_forks: { $ref: "#/components/schemas/MaxForks" }
         label: { $ref: "#/components/schemas/TokenLabel" }
         ttl_seconds: { type: integer, format: int64, description: "By default 30 days, at most 365." }
     Token:
@@ -900,9 +912,12 @@ components:
         token: { type: string }
         repo: { type: string }
         namespace: { type: string }
-        access: { type: string, enum: [read, push, write] }
+        access: { type: string, enum: [read, push, write, monitor] }
+        read_namespaces: { $ref: "#/components/schemas/ReadNamespaces" }
         read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        push_repos: { $ref: "#/components/schemas/PushRepos" }
         push_refs: { $ref: "#/components/schemas/PushRefs" }
+        max_forks: { $ref: "#/components/schemas/MaxForks" }
         label: { $ref: "#/components/schemas/TokenLabel" }
         expires_at: { type: string, format: date-time }
     Ref:

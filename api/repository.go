@@ -72,13 +72,18 @@ type CreateRequest struct {
 	RequireLFSObjects *bool `json:"require_lfs_objects,omitempty"`
 	// Landing is LandingMerge, the default, or LandingRebase.
 	Landing string `json:"landing,omitempty"`
-	// Access, ReadRepos, PushRefs and TokenLabel describe the returned token, like the fields of TokenRequest.
+	// Access and the following fields describe the returned token, like the fields of TokenRequest.
 	// Access defaults to AccessWrite.
 	Access     string   `json:"access,omitempty"`
 	ReadRepos  []string `json:"read_repos,omitempty"`
+	PushRepos  []string `json:"push_repos,omitempty"`
 	PushRefs   []string `json:"push_refs,omitzero"`
+	MaxForks   *int64   `json:"max_forks,omitempty"`
 	TokenLabel string   `json:"token_label,omitempty"`
 }
+
+// MaxForkRefCount limits ForkRequest.Refs.
+const MaxForkRefCount = 10_000
 
 // ForkRequest creates a fork. With Ref or Commit, the fork has one ref and only the
 // objects that are reachable from it. KeepTags then adds the parent's tags of commits in that history.
@@ -95,12 +100,18 @@ type ForkRequest struct {
 	MaxBytes      int64  `json:"max_bytes,omitempty"`
 	// RequireLFSObjects defaults to that of the parent.
 	RequireLFSObjects *bool `json:"require_lfs_objects,omitempty"`
+	// Refs replaces Ref and Commit. It maps the full name of each ref of the fork, including the default branch, to a commit id.
+	Refs map[string]string `json:"refs,omitzero"`
+	// ForkPoint is the id of a commit in the history that Refs, Ref or Commit keeps. It becomes the default base of a diff.
+	ForkPoint string `json:"fork_point,omitempty"`
 	// Landing defaults to that of the parent.
 	Landing string `json:"landing,omitempty"`
-	// Access, ReadRepos, PushRefs and TokenLabel are those of CreateRequest.
+	// Access and the following fields are those of CreateRequest, but MaxForks defaults to DefaultMaxForks.
 	Access     string   `json:"access,omitempty"`
 	ReadRepos  []string `json:"read_repos,omitempty"`
+	PushRepos  []string `json:"push_repos,omitempty"`
 	PushRefs   []string `json:"push_refs,omitzero"`
+	MaxForks   *int64   `json:"max_forks,omitempty"`
 	TokenLabel string   `json:"token_label,omitempty"`
 }
 

@@ -48,33 +48,7 @@ func newRepoCreateCommand() *cobra.Command {
 	addRequireLFSFlag(flags, &input.RequireLFSObjects, " (default: from the first LFS upload)")
 	flags.Var((*byteCount)(&input.MaxBytes), "max-bytes", maxBytesHelp)
 	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
-	addTokenFlags(flags, &input.Access, &input.ReadRepos, &input.PushRefs, "token-label", &input.TokenLabel)
-	return command
-}
-
-func newRepoForkCommand() *cobra.Command {
-	input := api.ForkRequest{Access: api.AccessPush}
-	command := newClientCommand("fork PARENT NAMESPACE/NAME", "Fork a repository", func(s *session, arguments []string) error {
-		parent, parentErr := parseRepositoryName(arguments[0])
-		name, nameErr := parseRepositoryName(arguments[1])
-		if err := cmp.Or(parentErr, nameErr); err != nil {
-			return err
-		}
-		input.Name = name
-		return s.printRepository(s.client.ForkRepository(s.ctx, parent, input))
-	})
-	flags := command.Flags()
-	flags.StringVar(&input.Ref, "ref", "", "keep only this branch or tag and its history")
-	flags.StringVar(&input.Commit, "commit", "", "keep only this commit, given by its full id, and its history")
-	flags.BoolVar(&input.KeepTags, "keep-tags", false, "with --ref or --commit, also keep the tags of the commits in that history")
-	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
-	flags.BoolVar(&input.ReadOnly, "read-only", false, readOnlyHelp)
-	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)
-	flags.StringVar(&input.Landing, "landing", "", landingHelp+" (default: as in the parent)")
-	addRequireLFSFlag(flags, &input.RequireLFSObjects, " (default: as in the parent)")
-	flags.Var((*byteCount)(&input.MaxBytes), "max-bytes", maxBytesHelp)
-	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
-	addTokenFlags(flags, &input.Access, &input.ReadRepos, &input.PushRefs, "token-label", &input.TokenLabel)
+	addTokenFlags(flags, &input.Access, &input.ReadRepos, &input.PushRepos, &input.PushRefs, &input.MaxForks, "token-label", &input.TokenLabel)
 	return command
 }
 

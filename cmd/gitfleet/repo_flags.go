@@ -19,9 +19,11 @@ import (
 )
 
 // addTokenFlags adds the flags that describe a new token. labelFlag is the name of the flag for its label.
-func addTokenFlags(flags *pflag.FlagSet, access *string, readRepos, pushRefs *[]string, labelFlag string, label *string) {
+func addTokenFlags(flags *pflag.FlagSet, access *string, readRepos, pushRepos, pushRefs *[]string, maxForks **int64, labelFlag string, label *string) {
 	flags.StringVar(access, "access", *access, "what the token may do: read, push (also push and commit) or write (also fork and delete)")
 	flags.Var((*repositoryNames)(readRepos), "read-repo", "a further repository that the token may read, such as a submodule; can be repeated")
+	flags.Var((*repositoryNames)(pushRepos), "push-repo", "a further repository that the token may read and push to; can be repeated")
+	flags.Var(optionalCount{maxForks}, "max-forks", "how many forks a repository write token and those derived from it may create (default: 16 for that of a fork, otherwise unlimited)")
 	flags.Var((*refPatterns)(pushRefs), "push-ref", "a ref that the token may change, such as refs/heads/agent-7/*, or none; can be repeated (default: every ref)")
 	flags.StringVar(label, labelFlag, "", "names the token's holder in ref events and in the audit log")
 }
@@ -63,6 +65,27 @@ func (p *refPatterns) String() string {
 }
 
 func (p *refPatterns) Type() string { return "PATTERN" }
+
+// optionalCount is a flag value that stays nil unless the flag is given.
+type optionalCount struct{ value **int64 }
+
+func (c optionalCount) Set(text string) error {
+	count, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return errors.New("expected a whole number")
+	}
+	*c.value = new(int64(count))
+	return nil
+}
+
+func (c optionalCount) String() string {
+	if *c.value == nil {
+		return ""
+	}
+	return strconv.FormatInt(**c.value, 10)
+}
+
+func (c optionalCount) Type() string { return "COUNT" }
 
 // byteCount is a flag value such as 0, 4096 or 500MB.
 type byteCount int64

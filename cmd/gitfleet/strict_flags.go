@@ -43,7 +43,7 @@ func refuseRepeatedFlags(parent *cobra.Command) {
 		}
 		command.Flags().VisitAll(func(flag *pflag.Flag) {
 			switch flag.Value.(type) {
-			case pflag.SliceValue, *labelMap, *refPatterns, *repositoryNames:
+			case pflag.SliceValue, *labelMap, *refMap, *refPatterns, *repositoryNames:
 			default:
 				flag.Value = &singleValue{Value: flag.Value}
 			}

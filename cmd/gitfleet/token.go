@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -17,7 +19,10 @@ func newTokenCommand() *cobra.Command {
 
 func newTokenCreateCommand() *cobra.Command {
 	input := api.TokenRequest{Access: api.AccessRead}
-	command := newClientCommand("create", "Print a new token for a repository or a namespace", func(s *session, _ []string) (err error) {
+	command := newClientCommand("create", "Print a new token for a repository, a namespace or monitoring", func(s *session, _ []string) (err error) {
+		if input.Repo+input.Namespace == "" && input.Access != api.AccessMonitor {
+			return errors.New("one of --repo, --namespace and --access monitor is required")
+		}
 		if input.Repo != "" {
 			if input.Repo, err = parseRepositoryName(input.Repo); err != nil {
 				return err
@@ -28,16 +33,17 @@ func newTokenCreateCommand() *cobra.Command {
 			return err
 		}
 		return s.printResult(token, func(table io.Writer) {
-			s.printProgress("%s token for %s, id %s, expires %s", token.Access, token.Repo+token.Namespace, token.ID, formatTime(&token.ExpiresAt))
+			s.printProgress("%s token for %s, id %s, expires %s", token.Access, cmp.Or(token.Repo, token.Namespace, "the cluster"), token.ID, formatTime(&token.ExpiresAt))
 			fmt.Fprintln(table, token.Token)
 		})
 	})
 	flags := command.Flags()
 	flags.StringVar(&input.Repo, "repo", "", "the repository that the token opens")
 	flags.StringVar(&input.Namespace, "namespace", "", "the namespace that the token opens")
-	addTokenFlags(flags, &input.Access, &input.ReadRepos, &input.PushRefs, "label", &input.Label)
+	addTokenFlags(flags, &input.Access, &input.ReadRepos, &input.PushRepos, &input.PushRefs, &input.MaxForks, "label", &input.Label)
 	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", "lifetime, such as 90m or 24h (default 720h)")
-	command.MarkFlagsOneRequired("repo", "namespace")
+	flags.StringSliceVar(&input.ReadNamespaces, "read-namespace", nil, "a further `NAMESPACE` that a namespace token may read, and with write access fork from; can be repeated")
+	flags.Lookup("access").Usage += "; or monitor, which reads only the cluster's status"
 	command.MarkFlagsMutuallyExclusive("repo", "namespace")
 	return command
 }

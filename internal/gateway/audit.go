@@ -58,7 +58,7 @@ func (c *call) logChange(outcome model.AuditOutcome) {
 		attributes = append(attributes, "token_label", record.TokenLabel)
 	}
 	if record.Body != "" {
-		attributes = append(attributes, "body", record.Body)
+		attributes = append(attributes, "body", truncateText(record.Body, MaxJSONBodyBytes))
 	}
 	if !c.issuedToken.IsZero() {
 		attributes = append(attributes, "issued_token_id", c.issuedToken.String())

@@ -49,15 +49,15 @@ func (c *call) newAuditRecord(namespace string) *model.AuditRecord {
 		return nil
 	}
 	record := c.describeChange()
-	record.Namespace, record.Path, record.Body = namespace, truncateAuditText(record.Path), truncateAuditText(record.Body)
+	record.Namespace, record.Path, record.Body = namespace, truncateText(record.Path, maxAuditTextBytes), truncateText(record.Body, maxAuditTextBytes)
 	return record
 }
 
-func truncateAuditText(text string) string {
-	if len(text) <= maxAuditTextBytes {
+func truncateText(text string, maxBytes int) string {
+	if len(text) <= maxBytes {
 		return text
 	}
-	return strings.ToValidUTF8(text[:maxAuditTextBytes], "") + "..."
+	return strings.ToValidUTF8(text[:maxBytes], "") + "..."
 }
 
 // addAuditRecord returns target for the call that changes it.

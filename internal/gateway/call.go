@@ -87,6 +87,12 @@ func (s *Server) serveRoute(c *call, route *route) error {
 	if err := c.refuseBodyFields(); err != nil {
 		return err
 	}
+	// These requests reach no owner, which would check the revocation.
+	if route.permission == auth.Monitor && c.Claims.Scope == auth.MonitorScope {
+		if err := s.backend.CheckToken(c.ctx, c.Claims.ID); err != nil {
+			return err
+		}
+	}
 	return route.handler(c)
 }
 
@@ -105,7 +111,7 @@ func (s *Server) authorizeCall(c *call, route *route) error {
 		request.Scope, request.Subject = auth.NamespaceScope, namespace
 	}
 	err := s.git.Authorize(c.ctx, request, &c.Call)
-	if c.request.Header.Get(api.MonitorHeader) != "" && c.Claims.CheckPermission(auth.Administer) == nil {
+	if c.request.Header.Get(api.MonitorHeader) != "" && c.Claims.CheckPermission(auth.Monitor) == nil {
 		c.class, c.Target.IsAuxiliary = gitservice.OperatorWork, true
 	}
 	return err

@@ -39,26 +39,31 @@ func (s *Server) createRepository(c *call) error {
 	if input.ObjectFormat == "" {
 		request.Adoptions |= model.AdoptsFormat
 	}
-	options := tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos, pushRefs: input.PushRefs}
+	options := tokenOptions{
+		access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos, pushRepos: input.PushRepos, pushRefs: input.PushRefs, maxForks: input.MaxForks,
+	}
 	return s.sendCreated(c, request, input.Labels, input.Landing, input.RequireLFSObjects, options)
 }
 
 func (s *Server) forkRepository(c *call) error {
 	var input api.ForkRequest
-	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
+	if err := c.decodeBody(&input, MaxForkBodyBytes); err != nil {
 		return err
 	}
 	if err := cmp.Or(markInvalid(api.ValidateName(input.Name)), c.Claims.AuthorizeForkName(input.Name)); err != nil {
 		return err
 	}
-	if input.KeepTags && input.Ref == "" && input.Commit == "" {
-		return status.Errorf(status.Invalid, "keep_tags requires ref or commit: without them the fork would have the whole history")
+	refs, err := s.parseForkRefs(&input)
+	if err != nil {
+		return err
 	}
 	request := &shardapi.CreateRequest{
 		Target:        shardapi.Target{Name: input.Name, TokenID: c.Claims.ID, TokenFamily: c.Claims.Family},
 		Parent:        new(c.Target),
 		Ref:           input.Ref,
 		Commit:        input.Commit,
+		Refs:          refs,
+		ForkPoint:     input.ForkPoint,
 		KeepsTags:     input.KeepTags,
 		TTLSeconds:    input.TTLSeconds,
 		ReadOnly:      input.ReadOnly,
@@ -66,9 +71,11 @@ func (s *Server) forkRepository(c *call) error {
 		MaxBytes:      input.MaxBytes,
 	}
 	if c.Claims.Scope == auth.RepositoryScope {
-		request.Limits = &shardapi.ForkLimits{TokenExpiresAt: c.Claims.ExpiresAt + maxClockSkew.Milliseconds()}
+		request.Limits = &shardapi.ForkLimits{TokenExpiresAt: c.Claims.ExpiresAt + maxClockSkew.Milliseconds(), Counts: c.Claims.ListForkLimits()}
 	}
-	options := tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos, pushRefs: input.PushRefs}
+	options := tokenOptions{
+		access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos, pushRepos: input.PushRepos, pushRefs: input.PushRefs, maxForks: input.MaxForks,
+	}
 	return s.sendCreated(c, request, input.Labels, input.Landing, input.RequireLFSObjects, options)
 }
 
@@ -80,7 +87,7 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	}
 	request.Labels, labelsErr = convertLabels(labels)
 	options.access = cmp.Or(options.access, api.AccessWrite)
-	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), checkMaxBytes(request.MaxBytes), labelsErr, landingErr, lfsErr, s.checkTokenOptions(c, &options)); err != nil {
+	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), checkMaxBytes(request.MaxBytes), labelsErr, landingErr, lfsErr, s.checkTokenOptions(c, auth.RepositoryScope, &options)); err != nil {
 		return err
 	}
 	issuedAt, err := s.authority.ReadIssueTime(c.ctx)
@@ -97,7 +104,10 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	claims := c.Claims.DeriveInitialClaims(record)
 	// The owner's record.CreatedAt is only an upper bound, and no token may outlast its revocation.
 	claims.ExpiresAt = min(claims.ExpiresAt, issuedAt+auth.MaxLifetime.Milliseconds())
-	options.applyToClaims(&claims, record.ReadRepos)
+	if options.maxForks == nil && record.HasDefaultMaxForks {
+		options.maxForks = new(int64(api.DefaultMaxForks))
+	}
+	options.applyToClaims(&claims, &c.Claims, record.ReadRepos)
 	token, err := s.issueToken(c, claims)
 	if err != nil {
 		// The code of err would tell the client and the audit log that nothing was applied.
@@ -109,13 +119,13 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	return c.sendJSON(http.StatusCreated, repository)
 }
 
-// createRecord answers a repeated request also if one of its read_repos has since been deleted.
+// createRecord answers a repeated request also if one of its read_repos or push_repos has since been deleted.
 func (s *Server) createRecord(c *call, request *shardapi.CreateRequest, options tokenOptions) (*model.Repository, error) {
 	request.Target = c.addAuditRecord(request.Target)
 	request.Idempotency, request.TokenKeyID = c.getIdempotency(), s.authority.GetActiveKeyID()
-	readRepoIDs, resolveErr := s.resolveReadRepos(c, options)
+	grantedIDs, resolveErr := s.resolveGrants(c, options)
 	if resolveErr == nil {
-		request.ReadRepos = readRepoIDs
+		request.ReadRepos = grantedIDs
 		return s.backend.Create(c.trackReplay(), request)
 	}
 	if code := status.GetCode(resolveErr); request.Idempotency == nil || code != status.NotFound && code != status.Forbidden {

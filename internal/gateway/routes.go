@@ -61,13 +61,13 @@ func (s *Server) listRoutes() []route {
 		{"GET", repositoryPath + "/events", auth.Read, s.streamEvents, gitservice.FeedWork, "cursor"},
 
 		{"POST", "/v1/tokens", auth.Manage, s.mintToken, gitservice.CatalogWork, ""},
-		{"DELETE", "/v1/tokens/{id}", auth.Read, s.revokeToken, gitservice.CatalogWork, "keep_derived"},
+		{"DELETE", "/v1/tokens/{id}", auth.Authenticate, s.revokeToken, gitservice.CatalogWork, "keep_derived"},
 
 		{"POST", "/v1/backup/{operation}", auth.Administer, s.serveBackupCall, gitservice.BackupWork, ""},
 
-		{"GET", "/v1/cluster", auth.Administer, s.getCluster, gitservice.RecoveryWork, ""},
+		{"GET", "/v1/cluster", auth.Monitor, s.getCluster, gitservice.RecoveryWork, ""},
 		{"GET", "/v1/cluster/audit", auth.Administer, s.listAuditRecords, gitservice.ScanWork, "cursor limit"},
-		{"GET", "/v1/cluster/traffic", auth.Administer, s.getTraffic, gitservice.RecoveryWork, ""},
+		{"GET", "/v1/cluster/traffic", auth.Monitor, s.getTraffic, gitservice.RecoveryWork, ""},
 		{"POST", "/v1/cluster/nodes/{node}/drain", auth.Administer, s.drainNode, gitservice.OperatorWork, ""},
 		{"POST", "/v1/cluster/nodes/{node}/maintenance", auth.Administer, s.setMaintenance, gitservice.OperatorWork, "duration_seconds"},
 		{"DELETE", "/v1/cluster/nodes/{node}", auth.Administer, s.removeNode, gitservice.OperatorWork, "accept_data_loss"},

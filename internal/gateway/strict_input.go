@@ -21,7 +21,7 @@ import (
 // value, or are refused by the handler.
 var blankableFields = strings.Fields(`
 	author changes content content_base64 create_branch delete email expected_id expected_parent keep_tags label
-	labels land message mode name orphan path path_base64 read_repos source_ref time token_label
+	labels land message mode name orphan path path_base64 push_repos read_namespaces read_repos source_ref time token_label
 `)
 
 // blankableParameters lists the query parameters whose empty value means the start, the root or no prefix.
@@ -62,8 +62,8 @@ func (f *fieldChecker) checkObject(parent string) error {
 	for f.decoder.More() {
 		token, _ := f.decoder.Token()
 		name, _ := token.(string)
-		field := parent // The keys of labels are the user's text.
-		if parent != "labels" {
+		field := parent // The keys of labels and refs are the user's text.
+		if parent != "labels" && parent != "refs" {
 			name = strings.ToLower(strings.ToUpper(name)) // encoding/json matches field names under case folding.
 			field = name
 		}

@@ -4,96 +4,17 @@ import (
 	"cmp"
 	"encoding/hex"
 	"net/http"
-	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
-	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
 // maxClockSkew keeps a revocation beyond the token's expiry, for requests in progress and nodes whose estimate of the time is behind.
 const maxClockSkew = 24 * time.Hour
-
-var accessLevels = map[string]auth.Access{api.AccessRead: auth.ReadAccess, api.AccessPush: auth.PushAccess, api.AccessWrite: auth.WriteAccess}
-
-// tokenOptions holds the request fields that describe a new token.
-type tokenOptions struct {
-	access, label string
-	readRepos     []string
-	pushRefs      protocol.RefPatterns
-}
-
-// checkTokenOptions validates options, and fails unless the caller itself has what they grant. It passes the caller's push_refs on.
-func (s *Server) checkTokenOptions(c *call, options *tokenOptions) (err error) {
-	if accessLevels[options.access] == 0 {
-		return status.Errorf(status.Invalid, "access is %.40q: expected %q, %q or %q", options.access, api.AccessRead, api.AccessPush, api.AccessWrite)
-	}
-	if err := api.ValidateTokenLabel(options.label); err != nil {
-		return markInvalid(err)
-	}
-	if len(options.readRepos) > api.MaxReadRepoCount {
-		return status.Errorf(status.Invalid, "read_repos has %d names: expected at most %d", len(options.readRepos), api.MaxReadRepoCount)
-	}
-	for _, name := range options.readRepos {
-		if err := cmp.Or(markInvalid(api.ValidateName(name)), c.Claims.Authorize(auth.Read, name)); err != nil {
-			return status.Errorf(status.GetCode(err), "read_repos: %v", err)
-		}
-	}
-	if err := s.validatePushRefs(options.pushRefs); err != nil {
-		return err
-	}
-	options.pushRefs, err = c.Claims.DerivePushRefs(options.pushRefs)
-	return err
-}
-
-func (s *Server) validatePushRefs(patterns protocol.RefPatterns) error {
-	if size := len(strings.Join(patterns, "")); len(patterns) > api.MaxPushRefCount || size > api.MaxPushRefsBytes {
-		return status.Errorf(status.Invalid, "push_refs has %d patterns of %d bytes in all: expected at most %d of %d bytes",
-			len(patterns), size, api.MaxPushRefCount, api.MaxPushRefsBytes)
-	}
-	for _, pattern := range patterns {
-		if err := protocol.ValidateRefPattern(pattern); err != nil {
-			return status.Errorf(status.Invalid, "push_refs: %v", err)
-		}
-	}
-	if patterns != nil && s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		return status.Errorf(status.Unavailable, "push_refs requires cluster version 5; finish upgrading every node")
-	}
-	return nil
-}
-
-// resolveReadRepos returns the id of each of options.readRepos.
-func (s *Server) resolveReadRepos(c *call, options tokenOptions) ([]model.RepoID, error) {
-	if len(options.readRepos) == 0 {
-		return nil, nil
-	}
-	ids := make([]model.RepoID, len(options.readRepos))
-	var group errgroup.Group
-	for index, name := range options.readRepos {
-		group.Go(func() error {
-			record, err := s.backend.Get(c.ctx, c.Claims.NewTarget(name))
-			if err != nil {
-				return status.Errorf(status.GetCode(err), "read_repos: %v", err)
-			}
-			ids[index] = record.State.ID
-			return nil
-		})
-	}
-	return ids, group.Wait()
-}
-
-// applyToClaims takes the result of resolveReadRepos.
-func (o tokenOptions) applyToClaims(claims *auth.Claims, readRepoIDs []model.RepoID) {
-	claims.Access, claims.Label, claims.PushRefs = accessLevels[o.access], o.label, o.pushRefs
-	for index, id := range readRepoIDs {
-		claims.Grants = append(claims.Grants, auth.NewGrant(o.readRepos[index], id))
-	}
-}
 
 func (s *Server) mintToken(c *call) error {
 	var input api.TokenRequest
@@ -104,8 +25,11 @@ func (s *Server) mintToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	options := tokenOptions{access: input.Access, label: input.Label, readRepos: input.ReadRepos, pushRefs: input.PushRefs}
-	if err := s.checkTokenOptions(c, &options); err != nil {
+	options := tokenOptions{
+		access: input.Access, label: input.Label, readRepos: input.ReadRepos, pushRepos: input.PushRepos,
+		readNamespaces: input.ReadNamespaces, pushRefs: input.PushRefs, maxForks: input.MaxForks,
+	}
+	if err := s.checkTokenOptions(c, claims.Scope, &options); err != nil {
 		return err
 	}
 	claims, err = s.commitClaims(c, claims, options)
@@ -117,15 +41,18 @@ func (s *Server) mintToken(c *call) error {
 		return err
 	}
 	return c.sendJSON(http.StatusCreated, api.Token{
-		ID:        claims.ID.String(),
-		Token:     token,
-		Repo:      input.Repo,
-		Namespace: input.Namespace,
-		Access:    input.Access,
-		ExpiresAt: time.UnixMilli(claims.ExpiresAt).UTC(),
-		ReadRepos: input.ReadRepos,
-		PushRefs:  claims.PushRefs,
-		Label:     input.Label,
+		ID:             claims.ID.String(),
+		Token:          token,
+		Repo:           input.Repo,
+		Namespace:      input.Namespace,
+		Access:         input.Access,
+		ExpiresAt:      time.UnixMilli(claims.ExpiresAt).UTC(),
+		ReadRepos:      input.ReadRepos,
+		PushRepos:      input.PushRepos,
+		ReadNamespaces: input.ReadNamespaces,
+		MaxForks:       input.MaxForks,
+		PushRefs:       claims.PushRefs,
+		Label:          input.Label,
 	})
 }
 
@@ -140,11 +67,11 @@ func (s *Server) commitClaims(c *call, claims auth.Claims, options tokenOptions)
 	if err := s.bindToRepository(c, &claims); err != nil {
 		return claims, err
 	}
-	readRepoIDs, err := s.resolveReadRepos(c, options)
+	grantedIDs, err := s.resolveGrants(c, options)
 	if err != nil {
 		return claims, err
 	}
-	options.applyToClaims(&claims, readRepoIDs)
+	options.applyToClaims(&claims, &c.Claims, grantedIDs)
 	target := c.addAuditRecord(c.Claims.NewTarget(claims.Subject))
 	if audit := target.Audit; audit != nil {
 		audit.IssuedTokenID = claims.ID
@@ -163,6 +90,15 @@ func (s *Server) commitClaims(c *call, claims auth.Claims, options tokenOptions)
 // issueToken signs claims, unless the key of the caller's token has expired since the request began.
 // Otherwise a slowly sent request would exchange a token of a leaked secret for one of the new secret.
 func (s *Server) issueToken(c *call, claims auth.Claims) (string, error) {
+	if claims.Scope == auth.RepositoryScope && len(claims.PushGrants) > 0 {
+		grants := &shardapi.PushGrantsCall{Token: claims.ID, ExpiresAt: claims.ExpiresAt + maxClockSkew.Milliseconds()}
+		for _, grant := range claims.PushGrants {
+			grants.Repos = append(grants.Repos, grant.Repo)
+		}
+		if err := s.backend.RecordPushGrants(c.ctx, grants); err != nil {
+			return "", status.Errorf(status.OutcomeUnknown, "record the push_repos of token %s: %v", claims.ID, err)
+		}
+	}
 	issued := s.authority.Sign(claims)
 	if err := c.ConfirmTokenKey(c.ctx); err != nil {
 		return "", err
@@ -171,8 +107,8 @@ func (s *Server) issueToken(c *call, claims auth.Claims) (string, error) {
 	return issued, nil
 }
 
-// buildClaims validates and authorizes the subject and lifetime in input. A token mints only tokens
-// of a narrower scope.
+// buildClaims validates and authorizes the subject and lifetime in input. A namespace token that a namespace
+// token mints obtains no further token, so one Family covers everything that a revocation has to end.
 func (s *Server) buildClaims(c *call, input *api.TokenRequest) (auth.Claims, error) {
 	lifetime := cmp.Or(time.Duration(input.TTLSeconds)*time.Second, auth.DefaultLifetime)
 	issuedAt, err := s.authority.ReadIssueTime(c.ctx)
@@ -180,15 +116,27 @@ func (s *Server) buildClaims(c *call, input *api.TokenRequest) (auth.Claims, err
 		return auth.Claims{}, err
 	}
 	claims := auth.Claims{ExpiresAt: c.Claims.LimitExpiry(issuedAt, lifetime), KeyID: s.authority.GetActiveKeyID()}
-	if (input.Repo == "") == (input.Namespace == "") {
+	isMonitor := input.Access == api.AccessMonitor
+	if isMonitor && input.Repo+input.Namespace != "" {
+		return claims, status.Errorf(status.Invalid, "a monitor token takes neither repo nor namespace")
+	} else if !isMonitor && (input.Repo == "") == (input.Namespace == "") {
 		return claims, status.Errorf(status.Invalid, "exactly one of the fields repo and namespace is required")
 	}
 	if err := validateTTL(input.TTLSeconds, int64(auth.MaxLifetime/time.Second)); err != nil {
 		return claims, err
 	}
+	if isMonitor {
+		claims.Scope, claims.ID = auth.MonitorScope, model.NewTokenID(model.SystemShard)
+		err := cmp.Or(c.Claims.CheckPermission(auth.Administer), s.authority.BindToCluster(&claims))
+		return claims, err
+	}
 	if input.Namespace != "" {
 		claims.Scope, claims.Subject, claims.ID = auth.NamespaceScope, input.Namespace, model.NewTokenID(model.SystemShard)
-		err := cmp.Or(markInvalid(api.ValidateNamespace(input.Namespace)), c.Claims.CheckPermission(auth.Administer), s.authority.BindToCluster(&claims))
+		claims.Family = c.Claims.DeriveFamily()
+		if input.Access == api.AccessWrite && c.Claims.Scope != auth.AdminScope {
+			return claims, status.Errorf(status.Forbidden, "a namespace token with access %q requires the admin token: request %q or %q", input.Access, api.AccessRead, api.AccessPush)
+		}
+		err := cmp.Or(markInvalid(api.ValidateNamespace(input.Namespace)), c.Claims.Authorize(auth.Manage, input.Namespace), s.authority.BindToCluster(&claims))
 		return claims, err
 	}
 	claims.Scope, claims.Subject = auth.RepositoryScope, input.Repo

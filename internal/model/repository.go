@@ -24,7 +24,8 @@ type Lineage struct {
 	// reachable from Root.
 	RestrictedCount int        `msg:"n,omitempty"`
 	Root            *object.ID `msg:"o,omitempty"`
-	// TagList is a blob in a later layer. It lists further visible objects: the annotated tags that the fork has kept.
+	// TagList is a blob in a later layer. It lists further visible objects: the annotated tags that the fork has kept
+	// or, from cluster version 5, the commits of its refs that Root does not reach, with their histories.
 	TagList *object.ID `msg:"t,omitempty"`
 	// Flattened lists the restricted layers that followed the first RestrictedCount
 	// ancestors before flattening copied them. They are read only to walk from Root.

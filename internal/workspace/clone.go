@@ -53,12 +53,20 @@ type clone struct {
 	getConfiguration func() (configuration, error)
 }
 
+func formatRefName(name string) (string, error) {
+	ref := "refs/workspaces/" + name
+	if err := protocol.ValidateRefName(ref); err != nil {
+		return "", fmt.Errorf("workspace name %q is invalid: %w", name, err)
+	}
+	return ref, nil
+}
+
 // openClone opens the clone that contains options.Directory. The caller must call close.
 func openClone(ctx context.Context, options Options) (*clone, error) {
 	git := gitRunner{ctx: ctx, directory: options.Directory, environment: options.Environment}
-	ref := "refs/workspaces/" + options.Name
-	if err := protocol.ValidateRefName(ref); err != nil {
-		return nil, fmt.Errorf("workspace name %q is invalid: %w", options.Name, err)
+	ref, err := formatRefName(options.Name)
+	if err != nil {
+		return nil, err
 	}
 	output, err := git.run("rev-parse", "--path-format=absolute", "--show-toplevel", "--git-dir", "--git-common-dir",
 		"--git-path", "index", "--git-path", "objects", "--show-object-format")

@@ -39,3 +39,8 @@ waits for the refund and is never counted twice. A fork under another name can b
 | Refund first, and then abort | The fork can finish between the listing of maintenance and the refund |
 
 Only a token with a limit pays for step 3. Harnesses fork with namespace tokens or with the token of a creation, which have none.
+
+## Check under load
+
+For 40 s, six clients each made a fork, and then forked it and its descendants from three threads until all were refused, with idempotent retries. One of
+three nodes was killed every 6.5 s. Each of the 161 tokens had exactly 16 acknowledged forks, and 16 live ones.

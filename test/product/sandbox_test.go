@@ -48,9 +48,10 @@ func TestRevocationEndsDerivedTokensUnlessKept(t *testing.T) {
 	f := startFixture(t)
 	f.createWithReadme("team/base")
 	manager := f.mintToken(api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
-	chain := []api.Repository{f.forkWithToken(manager.Token, "team/base", api.ForkRequest{Name: "team/chain-0"})}
+	maxForks := new(int64(20))
+	chain := []api.Repository{f.forkWithToken(manager.Token, "team/base", api.ForkRequest{Name: "team/chain-0", MaxForks: maxForks})}
 	for depth := range 20 {
-		chain = append(chain, f.forkWithToken(chain[depth].Token, chain[depth].Name, api.ForkRequest{Name: fmt.Sprint("team/chain-", depth+1)}))
+		chain = append(chain, f.forkWithToken(chain[depth].Token, chain[depth].Name, api.ForkRequest{Name: fmt.Sprint("team/chain-", depth+1), MaxForks: maxForks}))
 	}
 	minted, err := f.admin.WithToken(manager.Token).CreateToken(t.Context(), api.TokenRequest{Repo: chain[20].Name, Access: api.AccessRead})
 	require.NoError(t, err)

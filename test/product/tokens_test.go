@@ -2,6 +2,7 @@ package product
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,15 +18,18 @@ import (
 // The kinds of token that may call an endpoint.
 var (
 	administrators = []string{"admin"}
+	monitors       = []string{"admin", "monitor"}
 	// A restricted token has write access, and the push_refs refs/heads/own/*.
-	purgers         = []string{"admin", "namespace write"}
-	managers        = slices.Concat(purgers, []string{"restricted namespace"})
-	listers         = slices.Concat(managers, []string{"namespace push", "namespace read"})
-	deleters        = slices.Concat(purgers, []string{"repository write"})
-	writers         = slices.Concat(deleters, []string{"restricted namespace", "restricted repository"})
-	pushers         = slices.Concat(writers, []string{"namespace push", "repository push"})
-	everyRefPushers = slices.Concat(deleters, []string{"namespace push", "repository push"})
-	readers         = slices.Concat(pushers, []string{"namespace read", "repository read", "namespace with grant", "repository with grant"})
+	purgers  = []string{"admin", "namespace write"}
+	managers = slices.Concat(purgers, []string{"restricted namespace"})
+	listers  = slices.Concat(managers, []string{"namespace push", "namespace read", "derived namespace read", "namespace with read_namespaces"})
+	deleters = slices.Concat(purgers, []string{"repository write", "repository without forks"})
+	forkers  = slices.Concat(managers, []string{"repository write", "restricted repository"})
+	// A token "with" a field is a write token for another repository or namespace.
+	otherForkers    = []string{"admin", "namespace with grant", "namespace with push_repos", "namespace with read_namespaces"}
+	everyRefPushers = slices.Concat(deleters, []string{"namespace push", "repository push", "namespace with push_repos", "repository with push_repos"})
+	pushers         = slices.Concat(everyRefPushers, forkers, []string{"restricted repository with push_repos"})
+	readers         = slices.Concat(pushers, listers, []string{"repository read", "namespace with grant", "repository with grant"})
 )
 
 type endpoint struct {
@@ -61,8 +65,8 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"PATCH", path, api.UpdateRequest{TTLSeconds: new(int64(3600))}, purgers, 200},
 		{"PATCH", path, api.UpdateRequest{DefaultBranch: new("main")}, purgers, 200},
 		{"PATCH", path, api.UpdateRequest{Labels: api.Labels{"a": "b"}}, managers, 200},
-		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "/fork"}, writers, 201},
-		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "-other/fork"}, []string{"admin", "namespace with grant"}, 201},
+		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "/fork"}, forkers, 201},
+		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "-other/fork"}, otherForkers, 201},
 		{"GET", path + "/placement", nil, readers, 200},
 		{"GET", path + "/refs", nil, readers, 200},
 		{"GET", path + "/commits", nil, readers, 200},
@@ -85,13 +89,21 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"GET", path + "/archive", nil, readers, 200},
 		{"GET", path + "/events", nil, readers, 200},
 		{"POST", "/v1/tokens", api.TokenRequest{Repo: name, Access: api.AccessWrite}, managers, 201},
-		{"POST", "/v1/tokens", api.TokenRequest{Namespace: namespace, Access: api.AccessRead}, administrators, 201},
+		{"POST", "/v1/tokens", api.TokenRequest{Namespace: namespace, Access: api.AccessRead}, managers, 201},
+		{"POST", "/v1/tokens", api.TokenRequest{Namespace: namespace, Access: api.AccessWrite}, administrators, 201},
+		{"POST", "/v1/tokens", api.TokenRequest{Access: api.AccessMonitor}, administrators, 201},
+		{"POST", "/v1/tokens", api.TokenRequest{Namespace: namespace, Access: api.AccessRead, ReadNamespaces: []string{"secrets"}}, administrators, 201},
+		{"POST", "/v1/tokens", api.TokenRequest{Namespace: namespace + "-other", Access: api.AccessRead, ReadNamespaces: []string{namespace}},
+			[]string{"admin", "namespace with read_namespaces"}, 201},
+		{"POST", "/v1/tokens", api.TokenRequest{Namespace: namespace + "-other", Access: api.AccessPush, PushRepos: []string{name}},
+			[]string{"admin", "namespace with push_repos"}, 201},
 		{"DELETE", "/v1/tokens/" + spareTokenID, nil, administrators, 204},
 		{"POST", "/v1/backup/list-records", nil, administrators, 400},
-		{"GET", "/v1/cluster", nil, administrators, 200},
+		{"GET", "/v1/cluster", nil, monitors, 200},
 		{"GET", "/v1/cluster/audit", nil, administrators, 200},
-		{"GET", "/v1/cluster/traffic", nil, administrators, 200},
+		{"GET", "/v1/cluster/traffic", nil, monitors, 200},
 		{"POST", "/v1/cluster/nodes/absent/drain", nil, administrators, 404},
+		{"POST", "/v1/cluster/nodes/absent/maintenance?duration_seconds=0", nil, administrators, 404},
 		{"DELETE", "/v1/cluster/nodes/absent", nil, administrators, 404},
 		{"POST", "/v1/cluster/force-recover", nil, administrators, 400},
 		{"POST", "/v1/cluster/shards/9999/recreate", nil, administrators, 400},
@@ -115,11 +127,14 @@ func (f *fixture) obtainToken(kind, namespace string) string {
 		return f.AdminToken[:len(f.AdminToken)-1]
 	case "other repository":
 		return f.Nodes[0].CreateRepository(namespace + "/app2").Token
-	case "repository with grant":
-		f.Nodes[0].CreateRepository(namespace + "/app2")
-		return f.mintToken(api.TokenRequest{Repo: namespace + "/app2", Access: api.AccessWrite, ReadRepos: []string{namespace + "/app"}}).Token
-	case "namespace with grant":
-		return f.mintToken(api.TokenRequest{Namespace: namespace + "-other", Access: api.AccessWrite, ReadRepos: []string{namespace + "/app"}}).Token
+	case "derived namespace read", "revoked family":
+		issuer := f.mintToken(api.TokenRequest{Namespace: namespace, Access: api.AccessWrite})
+		derived, err := f.admin.WithToken(issuer.Token).CreateToken(f.t.Context(), api.TokenRequest{Namespace: namespace, Access: api.AccessRead})
+		require.NoError(f.t, err)
+		if kind == "revoked family" {
+			require.NoError(f.t, f.admin.RevokeToken(f.t.Context(), issuer.ID))
+		}
+		return derived.Token
 	case "other namespace":
 		return f.mintToken(api.TokenRequest{Namespace: namespace[:len(namespace)-1], Access: api.AccessWrite}).Token
 	}
@@ -136,14 +151,35 @@ func (f *fixture) obtainToken(kind, namespace string) string {
 	if strings.HasPrefix(kind, "restricted") {
 		input.PushRefs = []string{"refs/heads/own/*"}
 	}
+	if _, field, isOutside := strings.Cut(kind, " with "); isOutside {
+		if input.Repo != "" {
+			input.Repo = f.Nodes[0].CreateRepository(namespace + "/app2").Name
+		} else {
+			input.Namespace += "-other"
+		}
+		switch field {
+		case "grant":
+			input.ReadRepos = []string{namespace + "/app"}
+		case "push_repos":
+			input.PushRepos = []string{namespace + "/app"}
+		default:
+			input.ReadNamespaces = []string{namespace}
+		}
+	}
+	if strings.HasSuffix(kind, "monitor") {
+		input = api.TokenRequest{Access: api.AccessMonitor}
+	}
+	if kind == "repository without forks" {
+		input.MaxForks = new(int64(0))
+	}
 	if kind == "expired" {
 		input.TTLSeconds = 1
 	}
 	token := f.mintToken(input)
 	switch kind {
-	case "revoked namespace":
+	case "revoked namespace", "revoked namespace with read_namespaces":
 		f.requireStatus(204, f.AdminToken, "DELETE", "/v1/tokens/"+token.ID, nil)
-	case "revoked repository":
+	case "revoked repository", "revoked monitor", "revoked repository with push_repos":
 		f.requireStatus(204, token.Token, "DELETE", "/v1/tokens/self", nil)
 	case "expired":
 		testcluster.WaitUntil(f.t, func() error {
@@ -164,17 +200,30 @@ func (f *fixture) callEndpoint(token string, e endpoint) *testcluster.Response {
 }
 
 func TestEveryEndpointWithEveryKindOfToken(t *testing.T) {
-	f := startFixture(t)
+	t.Parallel()
 	deniedStatuses := map[string][]int{
 		"missing": {401}, "malformed": {401}, "expired": {401},
 		// A revoked token that also lacks the permission is refused before its owner is asked.
 		"revoked namespace": {401, 403}, "revoked repository": {401, 403},
-		"other repository": {403}, "other namespace": {403},
+		"revoked family": {401, 403}, "revoked monitor": {401, 403},
+		"revoked namespace with read_namespaces": {401, 403}, "revoked repository with push_repos": {401, 403},
+		"monitor": {403}, "other repository": {403}, "other namespace": {403},
 	}
 	for _, kind := range readers {
 		deniedStatuses[kind] = []int{403}
 	}
-	for kind, denied := range deniedStatuses {
+	// A node paces its refusals, so one cluster would take a minute.
+	const clusterCount = 3
+	kinds := slices.Sorted(maps.Keys(deniedStatuses))
+	for group := range slices.Chunk(kinds, len(kinds)/clusterCount+1) {
+		t.Run(group[0], func(t *testing.T) { startFixture(t).checkTokenKinds(group, deniedStatuses) })
+	}
+}
+
+func (f *fixture) checkTokenKinds(kinds []string, deniedStatuses map[string][]int) {
+	t := f.t
+	for _, kind := range kinds {
+		denied := deniedStatuses[kind]
 		namespace := strings.ReplaceAll(kind, " ", "-")
 		f.createWithReadme(namespace + "/app")
 		token := f.obtainToken(kind, namespace)

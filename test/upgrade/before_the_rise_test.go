@@ -41,6 +41,16 @@ func TestBackup_ofVersion5IsRestoredBeforeTheRise(t *testing.T) {
 		require.Equal(t, http.StatusNotFound, d.node.Send(http.MethodGet, "/v1/repos/linear/app", nil).StatusCode)
 		restricted := api.TokenRequest{Namespace: namespace, Access: api.AccessPush, PushRefs: []string{}}
 		require.ErrorContains(t, d.node.TryCall(http.MethodPost, "/v1/tokens", restricted, nil), "push_refs requires cluster version 5")
+		for _, input := range []api.TokenRequest{
+			{Access: api.AccessMonitor},
+			{Namespace: namespace, Access: api.AccessRead, ReadNamespaces: []string{"other"}},
+			{Namespace: namespace, Access: api.AccessPush, PushRepos: []string{"other/app"}},
+			{Repo: "other/app", Access: api.AccessWrite, MaxForks: new(int64(1))},
+		} {
+			require.ErrorContains(t, d.node.TryCall(http.MethodPost, "/v1/tokens", input, nil), "requires cluster version 5")
+		}
+		withRefs := api.ForkRequest{Name: "other/fork", Refs: map[string]string{"refs/heads/main": strings.Repeat("1", 40)}}
+		require.ErrorContains(t, d.node.TryCall(http.MethodPost, "/v1/repos/other/app/forks", withRefs, nil), "refs requires cluster version 5")
 		killAfterCheckpoint(d)
 		requireEqualCatalogRecords(t, d.cluster, namespace)
 	}

@@ -102,6 +102,22 @@ async def test_administration(fleet: AsyncClient, cluster: Cluster, namespace: s
     assert (await fleet.delete_namespace(namespace)).deleted_count == 1
 
 
+async def test_narrow_tokens_and_forks(fleet: AsyncClient, namespace: str, repo: str) -> None:
+    monitor = await fleet.create_token(access="monitor")
+    assert (await fleet.with_token(monitor.token).get_cluster()).nodes
+    other = f"{namespace}-other"
+    harness = await fleet.create_token(namespace=other, access="write", read_namespaces=[namespace])
+    tip = (await fleet.get_commit(repo, "main")).id
+    refs = {"refs/heads/main": tip, "refs/heads/topic": tip}
+    fork = await fleet.with_token(harness.token).fork_repository(repo, name=f"{other}/a", refs=refs, fork_point=tip, max_forks=0)
+    assert {ref.name: ref.id async for ref in fleet.list_refs(fork.name)} == refs
+    assert fork.token
+    with pytest.raises(gitfleet.ForbiddenError):
+        await fleet.with_token(fork.token).fork_repository(fork.name, name=f"{other}/b")
+    agent = await fleet.create_token(repo=fork.name, access="push", push_repos=[repo])
+    await fleet.with_token(agent.token).set_ref(repo, "heads/agent", target="main")
+
+
 async def test_listing_follows_cursors(fleet: AsyncClient, repo: str) -> None:
     names = [f"refs/tags/v#{index}%" for index in range(5)]
     refs = [await fleet.set_ref(repo, name, target="main") for name in names]

@@ -101,6 +101,24 @@ def test_administration(fleet: Client, cluster: Cluster, namespace: str, repo: s
     assert (fleet.delete_namespace(namespace)).deleted_count == 1
 
 
+def test_narrow_tokens_and_forks(fleet: Client, namespace: str, repo: str) -> None:
+    monitor = fleet.create_token(access="monitor")
+    assert (fleet.with_token(monitor.token).get_cluster()).nodes
+    other = f"{namespace}-other"
+    harness = fleet.create_token(namespace=other, access="write", read_namespaces=[namespace])
+    tip = (fleet.get_commit(repo, "main")).id
+    refs = {"refs/heads/main": tip, "refs/heads/topic": tip}
+    fork = fleet.with_token(harness.token).fork_repository(
+        repo, name=f"{other}/a", refs=refs, fork_point=tip, max_forks=0
+    )
+    assert {ref.name: ref.id for ref in fleet.list_refs(fork.name)} == refs
+    assert fork.token
+    with pytest.raises(gitfleet.ForbiddenError):
+        fleet.with_token(fork.token).fork_repository(fork.name, name=f"{other}/b")
+    agent = fleet.create_token(repo=fork.name, access="push", push_repos=[repo])
+    fleet.with_token(agent.token).set_ref(repo, "heads/agent", target="main")
+
+
 def test_listing_follows_cursors(fleet: Client, repo: str) -> None:
     names = [f"refs/tags/v#{index}%" for index in range(5)]
     refs = [fleet.set_ref(repo, name, target="main") for name in names]

@@ -69,3 +69,39 @@ func TestClaims_getFormat_isExtendedForEachClaimThatTheFirstFormatLacks(t *testi
 		require.Equal(t, extendedFormat, claims.getFormat(), "%+v", claims)
 	}
 }
+
+func TestClaims_Authorize_limitsMonitorTokensAndFurtherGrants(t *testing.T) {
+	permissions := map[string]Permission{
+		"read": Read, "push": Push, "fork": Fork, "write": Write, "list": List, "manage": Manage, "purge": ManageAllRefs, "administer": Administer,
+	}
+	pushGrants, namespaces := []Grant{NewGrant("shared/app", model.RepoID{1})}, []string{"shared"}
+	for _, test := range []struct {
+		claims                 Claims
+		onGranted, onNeighbour string
+	}{
+		{Claims{Scope: MonitorScope, Access: ReadAccess}, "", ""},
+		{Claims{Scope: RepositoryScope, Access: WriteAccess, Subject: "team/app", PushGrants: pushGrants}, "push read", ""},
+		{Claims{Scope: NamespaceScope, Access: WriteAccess, Subject: "team", PushGrants: pushGrants}, "fork push read", ""},
+		{Claims{Scope: NamespaceScope, Access: PushAccess, Subject: "team", ReadNamespaces: namespaces}, "list read", "list read"},
+		{Claims{Scope: NamespaceScope, Access: WriteAccess, Subject: "team", ReadNamespaces: namespaces}, "fork list read", "fork list read"},
+	} {
+		for subject, expected := range map[string]string{"shared/app": test.onGranted, "shared/other": test.onNeighbour, "shared2/app": ""} {
+			granted := slices.DeleteFunc(slices.Sorted(maps.Keys(permissions)), func(name string) bool {
+				return test.claims.Authorize(permissions[name], subject) != nil
+			})
+			require.Equal(t, expected, strings.Join(granted, " "), "%+v on %s", test.claims, subject)
+		}
+		require.Equal(t, test.claims.Scope == MonitorScope, test.claims.CheckPermission(Monitor) == nil)
+		require.Error(t, test.claims.CheckPermission(Administer))
+		require.NoError(t, test.claims.CheckPermission(Authenticate))
+	}
+}
+
+func TestClaims_getFormat_isRestrictedForEachClaimThatAnOlderNodeWouldIgnore(t *testing.T) {
+	for _, claims := range []Claims{
+		{Scope: MonitorScope}, {Scope: NamespaceScope, Family: model.TokenID{1}}, {PushGrants: []Grant{{}}},
+		{ReadNamespaces: []string{"a"}}, {ForkLimit: model.ForkCountLimit{Token: model.TokenID{1}}},
+	} {
+		require.Equal(t, restrictedFormat, claims.getFormat(), "%+v", claims)
+	}
+}

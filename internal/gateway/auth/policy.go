@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,6 +28,9 @@ const (
 	NamespaceScope
 	AdminScope
 )
+
+// MonitorScope covers no repository, and is not ordered among the other scopes.
+const MonitorScope Scope = 4
 
 // Access is the access level of a token. The values are part of the token format.
 type Access uint8
@@ -60,13 +65,21 @@ type Claims struct {
 	Family model.TokenID `json:",omitzero"`
 	Label  string        `json:",omitempty"`
 	Grants []Grant       `json:",omitempty"`
+	// PushGrants also permit Push.
+	PushGrants []Grant `json:",omitempty"`
+	// ReadNamespaces lists further namespaces that a namespace token reads.
+	ReadNamespaces []string `json:",omitempty"`
+	// ForkLimit, unless it is zero, is the lowest max_forks that applies. OuterForkLimits has the higher ones
+	// of the tokens from which this one was derived, highest first. Few tokens have any, so verifying allocates none.
+	ForkLimit       model.ForkCountLimit   `json:",omitzero"`
+	OuterForkLimits []model.ForkCountLimit `json:",omitempty"`
 	// PushRefs has the only refs that the token may change. Nil means all, and an empty list none.
 	PushRefs protocol.RefPatterns `json:",omitzero"`
 	// KeyID selects the signing key, so that a request that is repeated after a rotation gets the same token. It is not part of the token.
 	KeyID uint32 `json:",omitempty"`
 }
 
-// Grant lets a token read one repository outside its scope.
+// Grant lets a token use one repository outside its scope.
 type Grant struct {
 	// NameHash keeps a token short. A collision grants nothing, because the owner compares Repo.
 	NameHash uint64
@@ -85,36 +98,50 @@ type Permission struct {
 	description string
 	// grantScope is the narrowest scope for which a Grant suffices, or 0 if it never does.
 	grantScope Scope
-	// affectsAllRefs excludes a token with PushRefs.
-	affectsAllRefs bool
+	traits     permissionTraits
 }
+
+type permissionTraits uint8
+
+const (
+	// affectsAllRefs excludes a token with PushRefs.
+	affectsAllRefs permissionTraits = 1 << iota
+	// allowsReadNamespaces, allowsPushGrants and allowsMonitor say which of those suffice.
+	allowsReadNamespaces
+	allowsPushGrants
+	allowsMonitor
+)
 
 // The permissions.
 var (
+	// Authenticate covers what every token may do to itself.
+	Authenticate = Permission{RepositoryScope, ReadAccess, "a token", 0, allowsMonitor}
 	// Read covers fetching, content reads and the ref feed.
-	Read = Permission{RepositoryScope, ReadAccess, "a token", RepositoryScope, false}
+	Read = Permission{RepositoryScope, ReadAccess, "a repository token, a namespace token or the admin token", RepositoryScope, allowsReadNamespaces}
 	// Push covers pushing, committing and every other change of refs.
-	Push = Permission{RepositoryScope, PushAccess, "a push or write token", 0, false}
+	Push = Permission{RepositoryScope, PushAccess, "a push or write token", 0, allowsPushGrants}
 	// Fork covers the source of a fork.
-	Fork = Permission{RepositoryScope, WriteAccess, "a write token", NamespaceScope, false}
+	Fork = Permission{RepositoryScope, WriteAccess, "a write token", NamespaceScope, allowsReadNamespaces}
 	// Write covers deleting.
-	Write = Permission{RepositoryScope, WriteAccess, "a write token", 0, true}
+	Write = Permission{RepositoryScope, WriteAccess, "a write token", 0, affectsAllRefs}
 	// List covers the listing, usage and feed of a namespace.
-	List = Permission{NamespaceScope, ReadAccess, "a namespace token or the admin token", 0, false}
-	// Manage covers creating, restoring, changing settings and minting repository tokens.
-	Manage = Permission{NamespaceScope, WriteAccess, "a namespace write token or the admin token", 0, false}
+	List = Permission{NamespaceScope, ReadAccess, "a namespace token or the admin token", 0, allowsReadNamespaces}
+	// Manage covers creating, restoring, changing settings and minting tokens within a namespace.
+	Manage = Permission{NamespaceScope, WriteAccess, "a namespace write token or the admin token", 0, 0}
 	// ManageAllRefs covers purging, deleting a namespace, and changing the expiry or HEAD of a repository.
-	ManageAllRefs = Permission{NamespaceScope, WriteAccess, "a namespace write token or the admin token", 0, true}
-	// Administer covers cluster operations and namespace tokens.
-	Administer = Permission{AdminScope, WriteAccess, "the admin token", 0, false}
+	ManageAllRefs = Permission{NamespaceScope, WriteAccess, "a namespace write token or the admin token", 0, affectsAllRefs}
+	// Monitor covers the status and traffic of the cluster.
+	Monitor = Permission{AdminScope, ReadAccess, "a monitor token or the admin token", 0, allowsMonitor}
+	// Administer covers cluster operations, namespace write tokens and monitor tokens.
+	Administer = Permission{AdminScope, WriteAccess, "the admin token", 0, 0}
 )
 
 // CheckPermission fails with status.Forbidden unless the scope and access level suffice.
 func (c *Claims) CheckPermission(permission Permission) error {
-	if c.Scope < permission.scope || !c.Access.includes(permission.access) {
+	if c.Scope < permission.scope || !c.Access.includes(permission.access) || c.Scope == MonitorScope && permission.traits&allowsMonitor == 0 {
 		return status.Errorf(status.Forbidden, "this operation requires %s", permission.description)
 	}
-	if permission.affectsAllRefs && c.PushRefs != nil {
+	if permission.traits&affectsAllRefs != 0 && c.PushRefs != nil {
 		return status.Errorf(status.Forbidden, "this operation requires a token without push_refs")
 	}
 	return nil
@@ -123,28 +150,36 @@ func (c *Claims) CheckPermission(permission Permission) error {
 // Authorize fails with status.Forbidden unless the token has permission on subject,
 // which is a repository name or a namespace.
 func (c *Claims) Authorize(permission Permission, subject string) error {
-	if err := c.CheckPermission(permission); err != nil {
+	if err := c.CheckPermission(permission); err != nil || c.coversSubject(subject) {
 		return err
 	}
+	isRead, isPushed := c.readsNamespace(subject), !findGrant(c.PushGrants, subject).IsZero()
+	isGranted := isPushed || !findGrant(c.Grants, subject).IsZero()
 	switch {
-	case c.coversSubject(subject):
+	case isRead && permission.traits&allowsReadNamespaces != 0,
+		isPushed && permission.traits&allowsPushGrants != 0,
+		isGranted && permission.grantScope != 0 && c.Scope >= permission.grantScope:
 		return nil
-	case c.findGrant(subject).IsZero():
-		return status.Errorf(status.Forbidden, "the token is for %q, not for %q, and does not have that in its read_repos", c.Subject, subject)
-	case permission.grantScope == 0 || c.Scope < permission.grantScope:
+	case isPushed:
+		return status.Errorf(status.Forbidden, "the token is for %q, and may only read and push to %q", c.Subject, subject)
+	case isRead || isGranted:
 		return status.Errorf(status.Forbidden, "the token is for %q, and may only read %q", c.Subject, subject)
 	}
-	return nil
+	return status.Errorf(status.Forbidden, "the token is for %q, not for %q, and does not have that in its read_repos, push_repos or read_namespaces", c.Subject, subject)
 }
 
 func (c *Claims) coversSubject(subject string) bool {
 	return c.Scope == AdminScope || c.Subject == subject || c.Scope == NamespaceScope && c.Subject == model.GetNamespace(subject)
 }
 
+func (c *Claims) readsNamespace(subject string) bool {
+	return slices.Contains(c.ReadNamespaces, model.GetNamespace(subject))
+}
+
 // findGrant returns the id of the granted repository with the given name, or zero.
-func (c *Claims) findGrant(name string) model.RepoID {
+func findGrant(grants []Grant, name string) model.RepoID {
 	nameHash := xxhash.Sum64String(name)
-	for _, grant := range c.Grants {
+	for _, grant := range grants {
 		if grant.NameHash == nameHash {
 			return grant.Repo
 		}
@@ -166,7 +201,12 @@ func (c *Claims) NewTarget(name string) shardapi.Target {
 	if c.coversSubject(name) {
 		return target
 	}
-	if granted := c.findGrant(name); !granted.IsZero() {
+	// A push grant is bound to one repository, also within ReadNamespaces.
+	granted := findGrant(c.PushGrants, name)
+	if !c.readsNamespace(name) {
+		granted = cmp.Or(granted, findGrant(c.Grants, name))
+	}
+	if !granted.IsZero() {
 		target.TokenRepo = granted
 		if c.Scope == RepositoryScope {
 			target.TokenRepository = new(c.NewTarget(c.Subject))

@@ -157,7 +157,7 @@ func (a *Authority) GetClusterHash() uint64 {
 	return xxhash.Sum64String(a.GetClusterID()) | 1
 }
 
-// BindToCluster completes the claims of a new namespace token. It fails until the node has joined a cluster.
+// BindToCluster completes the claims of a new namespace or monitor token. It fails until the node has joined a cluster.
 func (a *Authority) BindToCluster(claims *Claims) error {
 	if claims.ClusterHash = a.GetClusterHash(); claims.ClusterHash == 0 && a.GetClusterID != nil {
 		return errUnknownCluster
@@ -216,7 +216,7 @@ func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
 	if !ok {
 		return Claims{}, ErrInvalidToken
 	}
-	if claims.Scope == NamespaceScope && a.GetClusterID != nil {
+	if claims.Scope != RepositoryScope && a.GetClusterID != nil {
 		if err := a.checkIssuer(&claims); err != nil {
 			return Claims{}, err
 		}

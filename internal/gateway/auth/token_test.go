@@ -47,6 +47,15 @@ func drawClaims(t *rapid.T) Claims {
 			claims.PushRefs = append(claims.PushRefs, strings.Repeat("\u00a0", api.MaxPushRefsBytes/api.MaxPushRefCount/2))
 		}
 	}
+	if rapid.Bool().Draw(t, "has further restrictions") {
+		claims.PushGrants = claims.Grants
+		for index := range rapid.IntRange(0, maxForkLimitCount).Draw(t, "fork limit count") {
+			claims.addForkLimit(model.ForkCountLimit{Token: model.TokenID{1, byte(index)}, MaxForks: uint32(api.MaxMaxForks - index)})
+		}
+		for range rapid.IntRange(0, api.MaxReadNamespaceCount).Draw(t, "namespace count") {
+			claims.ReadNamespaces = append(claims.ReadNamespaces, strings.Repeat("n", api.MaxReadNamespacesBytes/api.MaxReadNamespaceCount))
+		}
+	}
 	return claims
 }
 
@@ -140,11 +149,18 @@ func TestParseAuthorization(t *testing.T) {
 
 func BenchmarkAuthority_Verify(b *testing.B) {
 	authority := NewAuthority(testSecret)
-	token := authority.Sign(Claims{Scope: RepositoryScope, Access: WriteAccess, Subject: "evaluation/agent-12345", ExpiresAt: testTime.UnixMilli() + 1})
-	b.ReportAllocs()
-	for b.Loop() {
-		if _, err := authority.Verify(token, testTime); err != nil {
-			b.Fatal(err)
-		}
+	for name, limit := range map[string]model.ForkCountLimit{"unlimited": {}, "max_forks": {Token: model.TokenID{1}, MaxForks: api.DefaultMaxForks}} {
+		claims := Claims{Scope: RepositoryScope, Access: WriteAccess, Subject: "evaluation/agent-12345", ExpiresAt: testTime.UnixMilli() + 1, Family: model.TokenID{2}}
+		claims.ForkLimit = limit
+		token := authority.Sign(claims)
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				claims, err := authority.Verify(token, testTime)
+				if err != nil || claims.Authorize(Push, claims.Subject) != nil || claims.NewTarget(claims.Subject).TokenFamily.IsZero() {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }

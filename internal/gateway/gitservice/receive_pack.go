@@ -77,7 +77,7 @@ func (c *Call) checkPushOptions(commands *protocol.PushRequest) error {
 	if commands.OptionError != nil || len(commands.AdmittedObjects) == 0 {
 		return commands.OptionError
 	}
-	if err := c.Claims.CheckPermission(auth.Manage); err != nil {
+	if err := c.Claims.Authorize(auth.Manage, c.Subject); err != nil {
 		// Invalid becomes a report, which Git displays.
 		return status.Errorf(status.Invalid, "push option %s: %v", protocol.AdmitObjectsOption, err)
 	}

@@ -1,5 +1,5 @@
 // Package statuspage serves the operator's read-only status page. Its files contain no data:
-// the page asks for the admin token and calls the REST API with it.
+// the page asks for a token and calls the REST API with it.
 package statuspage
 
 import (

@@ -74,8 +74,9 @@ func (w *Walker) WriteChangeTable(output io.Writer, packIndex int) (err error) {
 // ChangeTableOpener returns the output of WriteChangeTable for a pack, or nil if the caller has to do without.
 type ChangeTableOpener func(packIndex int) (io.ReadCloser, error)
 
-// SelectReachable returns every object that is reachable from root, which may have any type.
-func (w *Walker) SelectReachable(root odb.Location, openChangeTable ChangeTableOpener) (reachable Set, err error) {
+// SelectReachable returns every object that is reachable from root, which may have any type. If root is
+// a commit, it includes what furtherCommits reach.
+func (w *Walker) SelectReachable(root odb.Location, openChangeTable ChangeTableOpener, furtherCommits ...odb.Location) (reachable Set, err error) {
 	var tags Set
 	if root, err = w.Peel(root, &tags); err != nil {
 		return reachable, err
@@ -85,7 +86,7 @@ func (w *Walker) SelectReachable(root odb.Location, openChangeTable ChangeTableO
 		err = w.SelectObject(&selection, root, protocol.Filter{})
 		return selection.Objects, err
 	}
-	reachable, err = w.selectWholeHistory([]odb.Location{root}, protocol.Filter{}, openChangeTable)
+	reachable, err = w.selectWholeHistory(append([]odb.Location{root}, furtherCommits...), protocol.Filter{}, openChangeTable)
 	reachable.AddAll(&tags)
 	return reachable, err
 }

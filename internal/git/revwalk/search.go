@@ -39,14 +39,17 @@ func (w *Walker) HasAncestor(tip, ancestor odb.Location) (bool, error) {
 	return missing.Len() == 0, err
 }
 
-// RemoveAncestors removes from commits those that are tip or its ancestors. It continues only behind
+// RemoveAncestors removes from commits those that are tips or their ancestors. It continues only behind
 // commits of a later generation than the oldest of them.
-func (w *Walker) RemoveAncestors(commits *Set, tip odb.Location) error {
-	if commits.Remove(tip); commits.Len() == 0 {
+func (w *Walker) RemoveAncestors(commits *Set, tips ...odb.Location) error {
+	for _, tip := range tips {
+		commits.Remove(tip)
+	}
+	if commits.Len() == 0 {
 		return nil
 	}
 	remainingCount, minGeneration := commits.Len(), commits.FindMinGeneration(w.store)
-	_, err := w.visitAncestors([]odb.Location{tip}, minGeneration, func(commit odb.Location) bool {
+	_, err := w.visitAncestors(tips, minGeneration, func(commit odb.Location) bool {
 		if commits.Remove(commit) {
 			remainingCount--
 		}

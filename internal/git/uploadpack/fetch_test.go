@@ -152,7 +152,7 @@ func (s *server) restrictTo(revision string) {
 	require.NoError(s.t, err)
 	s.store = store.WithRestriction(&odb.Restriction{
 		PackCount: len(store.ListPacks()), Root: store.GetID(root),
-		LoadReachable: func(context.Context) (func(odb.Location) bool, error) {
+		LoadReachable: func(context.Context, []object.ID) (func(odb.Location) bool, error) {
 			reachable, err := revwalk.NewWalker(store, s.CheckCost).SelectReachable(root, func(int) (io.ReadCloser, error) { return nil, nil })
 			return reachable.Contains, err
 		},

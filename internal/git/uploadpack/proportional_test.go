@@ -83,7 +83,7 @@ func TestServe_recentBlobsOfRestrictedForkNeedNoWalkOfItsHistory(t *testing.T) {
 	s.source.AddCommits(300, 1, 6000)
 	s.storePack(s.source.CreatePack("main", "--window=0"))
 	s.restrictTo("main~50")
-	s.store.GetRestriction().LoadReachable = func(context.Context) (func(odb.Location) bool, error) {
+	s.store.GetRestriction().LoadReachable = func(context.Context, []object.ID) (func(odb.Location) bool, error) {
 		return nil, errors.New("the reachable set was requested")
 	}
 	fetchChangedBlobs := func(older, newer int) (readCount int) {
@@ -175,7 +175,7 @@ func TestServe_oldTreeOfRestrictedForkPrefersSharedWalkToLongSearch(t *testing.T
 	s.restrictTo(root)
 	restriction, want := s.store.GetRestriction(), "want "+s.resolveHex("main~699^{tree}")
 	errLoaded := errors.New("the reachable set was requested")
-	restriction.LoadReachable = func(context.Context) (func(odb.Location) bool, error) { return nil, errLoaded }
+	restriction.LoadReachable = func(context.Context, []object.ID) (func(odb.Location) bool, error) { return nil, errLoaded }
 	restriction.HasSharedWalk = func(context.Context) bool {
 		t.Error("HasSharedWalk was called for the tree of a near ancestor")
 		return true

@@ -53,8 +53,11 @@ func (c Checker) FindLFSObjects(oids []lfs.OID) ([]lfsstore.Object, error) {
 			continue
 		}
 		if isReachable == nil {
-			var err error
-			if isReachable, err = restriction.LoadReachable(c.ctx); err != nil {
+			furtherRoots, err := c.locateFurtherRoots()
+			if err == nil {
+				isReachable, err = c.loadReachable(furtherRoots)
+			}
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -96,10 +99,10 @@ func (c Checker) VisitDanglingPointers(locations iter.Seq[odb.Location], visit f
 	return checkPointers()
 }
 
-// CanRestrictTo reports whether root may become the root of a restriction of all packs. That would make the object
+// CanRestrictTo reports whether root and furtherRoots may become those of a restriction of all packs. That would make the object
 // of each pointer in its history visible. So it is false if a commit after the present root has a dangling pointer,
 // which could name a hidden object. Whether it does is not revealed.
-func (c Checker) CanRestrictTo(root object.ID) (bool, error) {
+func (c Checker) CanRestrictTo(root object.ID, furtherRoots ...odb.Location) (bool, error) {
 	restriction, packs := c.store.GetRestriction(), c.store.ListPacks()
 	if restriction == nil || !lfsstore.HasEntries(packs[:restriction.PackCount]) {
 		return true, nil
@@ -117,7 +120,7 @@ func (c Checker) CanRestrictTo(root object.ID) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	reachable, err := c.newWalker(c.store).SelectReachable(rootLocation, nil)
+	reachable, err := c.newWalker(c.store).SelectReachable(rootLocation, nil, furtherRoots...)
 	danglingCount := dangling.Len()
 	dangling.RemoveAll(&reachable)
 	return err == nil && dangling.Len() == danglingCount, err

@@ -35,15 +35,46 @@ func (c Checker) SelectTags(refs []model.Ref, commit odb.Location) (selected []m
 			return nil, nil, err
 		}
 	}
-	var hashes [][]byte
-	for tag := range tags.All() {
-		hashes = append(hashes, c.store.GetHash(tag))
-	}
-	slices.SortFunc(hashes, bytes.Compare)
-	return selected, slices.Concat(hashes...), nil
+	return selected, c.EncodeTagList(&tags), nil
 }
 
-// LocateListedTags returns the tags of the restriction's TagList.
+// EncodeTagList returns the content of an odb.Restriction.TagList with objects.
+func (c Checker) EncodeTagList(objects *revwalk.Set) []byte {
+	var hashes [][]byte
+	for location := range objects.All() {
+		hashes = append(hashes, c.store.GetHash(location))
+	}
+	slices.SortFunc(hashes, bytes.Compare)
+	return slices.Concat(hashes...)
+}
+
+// locateFurtherRoots returns the commits of the restriction's TagList.
+func (c Checker) locateFurtherRoots() (roots []odb.Location, err error) {
+	id := c.store.GetRestriction().TagList
+	if id.IsZero() {
+		return nil, nil
+	}
+	_, list, err := c.store.ReadObject(id)
+	for hash := range slices.Chunk(list, c.store.GetFormat().Size()) {
+		location, found := c.store.FindHash(hash)
+		if found && c.store.GetType(location) != object.TypeCommit {
+			break
+		} else if found {
+			roots = append(roots, location)
+		}
+	}
+	return roots, err
+}
+
+func (c Checker) loadReachable(furtherRoots []odb.Location) (func(odb.Location) bool, error) {
+	var ids []object.ID
+	for _, root := range furtherRoots {
+		ids = append(ids, c.store.GetID(root))
+	}
+	return c.store.GetRestriction().LoadReachable(c.ctx, ids)
+}
+
+// LocateListedTags returns the tags or further roots of the restriction's TagList.
 func (c Checker) LocateListedTags() (tags revwalk.Set, err error) {
 	id := c.store.GetRestriction().TagList
 	if id.IsZero() {

@@ -96,6 +96,12 @@ func (c Checker) selectHidden(objects iter.Seq[odb.Location], pushed *odb.Pack) 
 	if err == nil && commits.Len() > 0 && c.store.GetType(root) == object.TypeCommit {
 		err = walker.RemoveAncestors(&commits, root)
 	}
+	if err == nil && commits.Len() > 0 {
+		var furtherRoots []odb.Location
+		if furtherRoots, err = c.locateFurtherRoots(); err == nil {
+			err = walker.RemoveAncestors(&commits, furtherRoots...)
+		}
+	}
 	if err == nil && contents.Len() > 0 {
 		if commits.Len() > 0 {
 			pushed = nil // Its parents may be hidden.
@@ -111,8 +117,8 @@ func (c Checker) newWalker(store *odb.Store) *revwalk.Walker {
 	return revwalk.NewWalker(store, revwalk.NewContextMonitor(c.ctx))
 }
 
-// removeReachableContents removes the trees and blobs that root reaches. The parents of pushed,
-// which may be nil, must be visible.
+// removeReachableContents removes the trees and blobs that root or a further root reaches. The parents of
+// pushed, which may be nil, must be visible.
 func (c Checker) removeReachableContents(contents *revwalk.Set, root odb.Location, pushed *odb.Pack) (err error) {
 	walker := c.newWalker(c.store)
 	if pushed != nil {
@@ -125,10 +131,14 @@ func (c Checker) removeReachableContents(contents *revwalk.Set, root odb.Locatio
 		}
 	}
 	isComplete, err := c.searchHistory(walker, contents, root)
-	if err != nil || isComplete || contents.Len() == 0 {
+	if err != nil || contents.Len() == 0 {
 		return err
 	}
-	isReachable, err := c.store.GetRestriction().LoadReachable(c.ctx)
+	furtherRoots, err := c.locateFurtherRoots()
+	if err != nil || isComplete && len(furtherRoots) == 0 {
+		return err
+	}
+	isReachable, err := c.loadReachable(furtherRoots)
 	if err != nil {
 		return err
 	}
@@ -148,7 +158,11 @@ func (c Checker) HideObjects() (*odb.Store, error) {
 	if restriction == nil {
 		return c.store, nil
 	}
-	isReachable, err := restriction.LoadReachable(c.ctx)
+	furtherRoots, err := c.locateFurtherRoots()
+	if err != nil {
+		return nil, err
+	}
+	isReachable, err := c.loadReachable(furtherRoots)
 	if err != nil {
 		return nil, err
 	}

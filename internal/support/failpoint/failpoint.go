@@ -35,6 +35,9 @@ const ObjectSearch Name = "object-search"
 // ForkCount is reached when a prune has listed the forks of its repository and has visited none.
 const ForkCount Name = "fork-count"
 
+// ForkCharged is reached when a fork has been counted against a max_forks and is not live yet.
+const ForkCharged Name = "fork-charged"
+
 // CandidateCount is reached when a prune has visited the forks that pin a collected version, and no other.
 const CandidateCount Name = "candidate-count"
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -371,6 +372,12 @@ func (r *collectedRepository) forkRandomly(t *testing.T, counts map[string]int) 
 		fork.refs = collectRefs(fork.openView())
 		fork.visible = fork.listReachable()
 		r.inheritLFSObjects(fork, true)
+	} else if head := r.refs[fmt.Sprint("refs/heads/", random.IntN(12))]; !head.IsZero() {
+		maps.DeleteFunc(fork.refs, func(name string, id object.ID) bool { return !strings.HasPrefix(name, "refs/heads/") || id[0]%4 == 0 })
+		fork.refs[mainBranch] = head
+		fork.testRepository, fork.visible = r.forkWithRefs(fork.refs), fork.listReachable()
+		counts[fmt.Sprint("forked with further roots ", fork.state.Lineage.TagList != nil)]++
+		r.inheritLFSObjects(fork, true)
 	} else {
 		fork.testRepository = r.fork()
 		r.inheritLFSObjects(fork, false)
@@ -426,6 +433,6 @@ func TestHost_collectionsMatchModel(t *testing.T) {
 	for seed := range *collectionSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runCollectionModel(t, seed, nil, counts) })
 	}
-	require.Len(t, counts, 9, "the cases that occurred")
+	require.Len(t, counts, 11, "the cases that occurred")
 	t.Log(counts)
 }

@@ -58,14 +58,15 @@ func newDerivedCache() *derivedCache {
 }
 
 // deriveSpec is the content of actorapi.DeriveRequest.Spec. It asks for the result of Clone, for the
-// change table of ChangeTablePack or, if both are nil, for the revwalk.Set of the objects reachable from Root.
-// No result depends on a restriction, so forks at any commit share them.
+// change table of ChangeTablePack or, if both are nil, for the revwalk.Set of the objects reachable from Root
+// and FurtherRoots. No result depends on a restriction, so forks at any commit share them.
 type deriveSpec struct {
 	Format          object.Format
 	Lineage         model.Lineage
 	Clone           *uploadpack.DerivedPackKey
 	ChangeTablePack *int
 	Root            object.ID
+	FurtherRoots    []object.ID `msg:",omitempty"`
 }
 
 // computeKey names the result by the packs that it depends on, and not by the lineage,
@@ -82,6 +83,10 @@ func (s *deriveSpec) computeKey(store *odb.Store) (key [16]byte, err error) {
 		var root odb.Location // An LFS object may be in a later pack than its pointer.
 		root, err = store.Locate(s.Root)
 		identity, packCount = append(identity, s.Root[:]...), max(root.Pack+1, lfsstore.FindEntriesEnd(store.ListPacks()))
+		for _, id := range s.FurtherRoots {
+			further, _ := store.Find(id) // The build fails without it.
+			identity, packCount = append(identity, id[:]...), max(packCount, further.Pack+1)
+		}
 	}
 	packs := store.ListPacks()
 	for _, stored := range packs[:min(packCount, len(packs))] {

@@ -3,6 +3,7 @@
 package actor
 
 import (
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/uploadpack"
 
 	"github.com/tinylib/msgp/msgp"
@@ -11,45 +12,70 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *deriveSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Format"
-	o = append(o, 0x85, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
-	o, err = z.Format.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Format")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.FurtherRoots == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Lineage"
-	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
-	o, err = z.Lineage.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lineage")
-		return
-	}
-	// string "Clone"
-	o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x6e, 0x65)
-	if z.Clone == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Clone.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Format"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.Format.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Clone")
+			err = msgp.WrapError(err, "Format")
 			return
 		}
-	}
-	// string "ChangeTablePack"
-	o = append(o, 0xaf, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x50, 0x61, 0x63, 0x6b)
-	if z.ChangeTablePack == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendInt(o, *z.ChangeTablePack)
-	}
-	// string "Root"
-	o = append(o, 0xa4, 0x52, 0x6f, 0x6f, 0x74)
-	o, err = z.Root.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Root")
-		return
+		// string "Lineage"
+		o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+		o, err = z.Lineage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		// string "Clone"
+		o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x6e, 0x65)
+		if z.Clone == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Clone.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Clone")
+				return
+			}
+		}
+		// string "ChangeTablePack"
+		o = append(o, 0xaf, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x50, 0x61, 0x63, 0x6b)
+		if z.ChangeTablePack == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o = msgp.AppendInt(o, *z.ChangeTablePack)
+		}
+		// string "Root"
+		o = append(o, 0xa4, 0x52, 0x6f, 0x6f, 0x74)
+		o, err = z.Root.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Root")
+			return
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "FurtherRoots"
+			o = append(o, 0xac, 0x46, 0x75, 0x72, 0x74, 0x68, 0x65, 0x72, 0x52, 0x6f, 0x6f, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.FurtherRoots)))
+			for za0001 := range z.FurtherRoots {
+				o, err = z.FurtherRoots[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FurtherRoots", za0001)
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -124,6 +150,25 @@ func (z *deriveSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Root")
 				return
 			}
+		case "FurtherRoots":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FurtherRoots")
+				return
+			}
+			if cap(z.FurtherRoots) >= int(zb0002) {
+				z.FurtherRoots = (z.FurtherRoots)[:zb0002]
+			} else {
+				z.FurtherRoots = make([]object.ID, zb0002)
+			}
+			for za0001 := range z.FurtherRoots {
+				bts, err = z.FurtherRoots[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FurtherRoots", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -150,6 +195,9 @@ func (z *deriveSpec) Msgsize() (s int) {
 	} else {
 		s += msgp.IntSize
 	}
-	s += 5 + z.Root.Msgsize()
+	s += 5 + z.Root.Msgsize() + 13 + msgp.ArrayHeaderSize
+	for za0001 := range z.FurtherRoots {
+		s += z.FurtherRoots[za0001].Msgsize()
+	}
 	return
 }

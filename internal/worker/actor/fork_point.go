@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revision"
 	"gitfleet/internal/git/revwalk"
@@ -29,51 +30,89 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 	}
 	defer runtime.KeepAlive(parent)
 	parent.store = parent.getStore(ctx)
-	start, err := parent.findStartRef(ctx, request)
+	selectStart := parent.selectOneRef
+	if len(request.Refs) > 0 {
+		selectStart = parent.selectListedRefs
+	}
+	start, err := selectStart(ctx, request)
+	if err == nil && request.ForkPoint != "" {
+		start.forkPoint, err = parent.findReachedCommit(ctx, request.ForkPoint, start.tips)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if isSafe, err := visibility.NewChecker(ctx, parent.store).CanRestrictTo(start.ID); !isSafe {
+	if isSafe, err := visibility.NewChecker(ctx, parent.store).CanRestrictTo(start.root, start.tips...); !isSafe {
 		return nil, cmp.Or(err, errDanglingHistory)
 	}
-	changes := []layer.RefChange{{Entry: layer.RefEntry{Ref: start}}}
-	defaultBranch, isBranch := strings.CutPrefix(start.Name, protocol.BranchPrefix)
-	commit, _ := parent.store.Find(cmp.Or(start.Peeled, start.ID))
-	hasCommit := parent.store.GetType(commit) == object.TypeCommit
-	if !isBranch {
-		// A clone of a fork at a tag should check that commit out.
-		defaultBranch = request.Repo.DefaultBranch
-		if hasCommit {
-			branch := model.Ref{Name: protocol.BranchPrefix + defaultBranch, ID: parent.store.GetID(commit)}
-			changes = append(changes, layer.RefChange{Entry: layer.RefEntry{Ref: branch}})
-		}
-	}
-	var tags keptTags
-	if request.KeepsTags && hasCommit {
-		if tags, err = parent.selectTags(ctx, commit, start.Name); err != nil {
-			return nil, err
-		}
-	}
 	d := h.newEffectBuilder(&request.Repo, &version{own: parent.own})
-	d.addRefChanges(append(changes, tags.changes...))
+	d.addRefChanges(start.changes)
 	d.effect.CopiedRefs, d.effect.Changes = d.effect.AppendRefEntries(nil), nil // Inherited refs have no event.
-	if tags.listPack != nil {
-		d.addPack(tags.listPack, d.nextOrdinal)
-		d.change.SizeBytes = tags.listPack.GetSize()
+	if start.listPack != nil {
+		d.addPack(start.listPack, d.nextOrdinal)
+		d.change.SizeBytes = start.listPack.GetSize()
 	}
 	ancestors := request.Repo.Lineage.Ancestors
-	lineage := &model.Lineage{Ancestors: ancestors, RestrictedCount: len(ancestors), Root: &start.ID, TagList: tags.list}
-	change := model.Change{EffectID: d.effect.ID, SizeBytes: d.change.SizeBytes, Lineage: lineage}
+	lineage := &model.Lineage{Ancestors: ancestors, RestrictedCount: len(ancestors), Root: &start.root, TagList: start.list}
+	change := model.Change{EffectID: d.effect.ID, SizeBytes: d.change.SizeBytes, Lineage: lineage, ForkPoint: start.forkPoint}
 	change.CopiedBytes = change.SizeBytes
 	addCopiedRefBytes(&change, new(inheritance).measureAddedRefs(d.refs))
-	if hasCommit {
-		change.ForkPoint = new(parent.store.GetID(commit))
-	}
 	return &actorapi.ForkPointResponse{
 		Effect:        layer.Encode(&d.effect),
 		Change:        change,
-		DefaultBranch: defaultBranch,
+		DefaultBranch: start.defaultBranch,
 	}, nil
+}
+
+// forkStart is the first state of a restricted fork. Its keptTags has all its refs.
+type forkStart struct {
+	keptTags
+	root          object.ID
+	defaultBranch string
+	// tips has commits that reach every commit of the fork. forkPoint is nil if there is none.
+	tips      []odb.Location
+	forkPoint *object.ID
+}
+
+// selectOneRef returns the start of a fork at request.Ref or request.Commit.
+func (v *version) selectOneRef(ctx context.Context, request *actorapi.ForkPointRequest) (*forkStart, error) {
+	ref, err := v.findStartRef(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	changes := []layer.RefChange{{Entry: layer.RefEntry{Ref: ref}}}
+	branch, isBranch := strings.CutPrefix(ref.Name, protocol.BranchPrefix)
+	start := &forkStart{root: ref.ID, defaultBranch: request.Repo.DefaultBranch}
+	if isBranch {
+		start.defaultBranch = branch
+	}
+	if commit, _ := v.store.Find(cmp.Or(ref.Peeled, ref.ID)); v.store.GetType(commit) == object.TypeCommit {
+		start.tips, start.forkPoint = []odb.Location{commit}, new(v.store.GetID(commit))
+		if !isBranch { // A clone of a fork at a tag should check that commit out.
+			head := model.Ref{Name: protocol.BranchPrefix + start.defaultBranch, ID: *start.forkPoint}
+			changes = append(changes, layer.RefChange{Entry: layer.RefEntry{Ref: head}})
+		}
+		if request.KeepsTags {
+			start.keptTags, err = v.selectTags(ctx, commit, ref.Name)
+		}
+	}
+	start.changes = append(changes, start.changes...)
+	return start, err
+}
+
+// findReachedCommit returns the commit with the id text, which tips must reach.
+func (v *version) findReachedCommit(ctx context.Context, text string, tips []odb.Location) (*object.ID, error) {
+	id, err := v.store.GetFormat().ParseID([]byte(text))
+	if err != nil {
+		return nil, status.Errorf(status.Invalid, "fork_point: %v", err)
+	}
+	if location, found := v.store.Find(id); found && v.store.GetType(location) == object.TypeCommit {
+		var unreached revwalk.Set
+		unreached.Add(location)
+		if err := revwalk.NewWalker(v.store, revwalk.NewContextMonitor(ctx)).RemoveAncestors(&unreached, tips...); err != nil || unreached.Len() == 0 {
+			return &id, err
+		}
+	}
+	return nil, status.Errorf(status.Invalid, "fork_point %s is not a commit in the history of the fork's refs", text)
 }
 
 // FindForkPoint returns the commit at which the first existing default branch of a fork started, or nil. refs belongs to state.
@@ -130,13 +169,17 @@ func parseStartRefName(request *actorapi.ForkPointRequest) (string, error) {
 	if !strings.HasPrefix(name, "refs/") {
 		name = protocol.BranchPrefix + name
 	}
+	return name, validateStartRefName(name)
+}
+
+func validateStartRefName(name string) error {
 	if strings.HasPrefix(name, protocol.LandingPrefix) {
-		return "", status.Errorf(status.Invalid, "ref %.200q is reserved for landings", name)
+		return status.Errorf(status.Invalid, "ref %.200q is reserved for landings", name)
 	}
 	if err := protocol.ValidateNewRefName(name); err != nil {
-		return "", status.Errorf(status.Invalid, "%v", err)
+		return status.Errorf(status.Invalid, "%v", err)
 	}
-	return name, nil
+	return nil
 }
 
 // newStartRef returns the ref name at the commit id.

@@ -40,21 +40,28 @@ func (v *version) selectTags(ctx context.Context, commit odb.Location, start str
 	candidates = slices.DeleteFunc(candidates, func(ref model.Ref) bool {
 		return strings.HasPrefix(ref.Name+"/", start+"/") || strings.HasPrefix(start, ref.Name+"/")
 	})
-	store := v.store
-	selected, list, err := visibility.NewChecker(ctx, store).SelectTags(candidates, commit)
+	selected, list, err := visibility.NewChecker(ctx, v.store).SelectTags(candidates, commit)
 	for _, ref := range selected {
 		kept.changes = append(kept.changes, layer.RefChange{Entry: layer.RefEntry{Ref: ref}})
 	}
-	if err != nil || len(list) == 0 {
-		return kept, err
+	if err == nil {
+		err = kept.storeList(ctx, v.store, list)
+	}
+	return kept, err
+}
+
+// storeList sets k.list and k.listPack unless list is empty.
+func (k *keptTags) storeList(ctx context.Context, store *odb.Store, list []byte) error {
+	if len(list) == 0 {
+		return nil
 	}
 	format := store.GetFormat()
 	id, err := format.ComputeID(object.TypeBlob, list)
 	if err != nil {
-		return kept, err
+		return err
 	}
-	kept.list = &id
-	kept.listPack = &layer.Pack{Data: pack.AppendChecksum(pack.AppendObject(pack.AppendHeader(nil, 1), object.TypeBlob, list), format)}
-	kept.listPack.Index, _, err = ingest.IndexSmallPack(ctx, odb.NewStore(format, store.GetCache(), nil).WithAccount(store.GetAccount()), kept.listPack.Data)
-	return kept, err
+	k.list = &id
+	k.listPack = &layer.Pack{Data: pack.AppendChecksum(pack.AppendObject(pack.AppendHeader(nil, 1), object.TypeBlob, list), format)}
+	k.listPack.Index, _, err = ingest.IndexSmallPack(ctx, odb.NewStore(format, store.GetCache(), nil).WithAccount(store.GetAccount()), k.listPack.Data)
+	return err
 }

@@ -97,7 +97,8 @@ func replacesRestriction(ctx context.Context, store *odb.Store, old *model.Linea
 			return false, err
 		}
 		for hash := range slices.Chunk(tags, store.GetFormat().Size()) {
-			if _, found := store.FindHash(hash); !found {
+			// Nothing proves that the parent's new layers have the whole history of a further root.
+			if location, found := store.FindHash(hash); !found || store.GetType(location) == object.TypeCommit {
 				return false, nil
 			}
 		}

@@ -28,8 +28,8 @@ func (h *Host) newRestriction(inherited *inheritance) *odb.Restriction {
 	listAncestors := func() []model.LayerID {
 		return slices.Concat(lineage.Ancestors[:lineage.RestrictedCount], lineage.Flattened)
 	}
-	restriction.LoadReachable = func(ctx context.Context) (func(odb.Location) bool, error) {
-		return h.loadReachable(ctx, format, listAncestors(), *lineage.Root)
+	restriction.LoadReachable = func(ctx context.Context, furtherRoots []object.ID) (func(odb.Location) bool, error) {
+		return h.loadReachable(ctx, format, listAncestors(), *lineage.Root, furtherRoots)
 	}
 	restriction.HasSharedWalk = func(ctx context.Context) bool {
 		// A history that includes its large packs completely needs no change table.
@@ -67,9 +67,9 @@ func (h *Host) hasChangeTable(ctx context.Context, format object.Format, ancesto
 	return err == nil && len(table.Data) > 0, err
 }
 
-// loadReachable returns the test for reachability from root in the packs of ancestors.
-func (h *Host) loadReachable(ctx context.Context, format object.Format, ancestors []model.LayerID, root object.ID) (func(odb.Location) bool, error) {
-	spec := &deriveSpec{Format: format, Lineage: model.Lineage{Ancestors: ancestors}, Root: root}
+// loadReachable returns the test for reachability from root and furtherRoots in the packs of ancestors.
+func (h *Host) loadReachable(ctx context.Context, format object.Format, ancestors []model.LayerID, root object.ID, furtherRoots []object.ID) (func(odb.Location) bool, error) {
+	spec := &deriveSpec{Format: format, Lineage: model.Lineage{Ancestors: ancestors}, Root: root, FurtherRoots: furtherRoots}
 	store, err := h.openLineage(ctx, format, spec.Lineage)
 	if err != nil {
 		return nil, err
@@ -95,13 +95,19 @@ func (h *Host) loadReachable(ctx context.Context, format object.Format, ancestor
 	return reachable.Contains, nil
 }
 
-// buildReachableSet encodes the objects that spec.Root reaches.
+// buildReachableSet encodes the objects that spec.Root and spec.FurtherRoots reach.
 func (e *fetchEnvironment) buildReachableSet(store *odb.Store, spec *deriveSpec) ([]byte, error) {
 	root, err := store.Locate(spec.Root)
 	if err != nil {
 		return nil, err
 	}
-	reachable, err := revwalk.NewWalker(store, e.CheckCost).SelectReachable(root, e.newChangeTableOpener(store, spec))
+	furtherRoots := make([]odb.Location, len(spec.FurtherRoots))
+	for index, id := range spec.FurtherRoots {
+		if furtherRoots[index], err = store.Locate(id); err != nil {
+			return nil, err
+		}
+	}
+	reachable, err := revwalk.NewWalker(store, e.CheckCost).SelectReachable(root, e.newChangeTableOpener(store, spec), furtherRoots...)
 	if err != nil {
 		return nil, err
 	}

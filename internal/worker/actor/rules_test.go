@@ -64,7 +64,7 @@ func TestDeriveSpec_computeKey_differsForEveryInput(t *testing.T) {
 		second := builder.AddCommit([]byte("second"), first)
 		r.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: mainBranch, New: second}))
 		r.pushCommit(mainBranch)
-		specs := []deriveSpec{{Root: first}, {Root: second}}
+		specs := []deriveSpec{{Root: first}, {Root: second}, {Root: first, FurtherRoots: []object.ID{second}}}
 		for _, derivedKey := range []uploadpack.DerivedPackKey{
 			{}, {PackCount: 1}, {Tips: []byte{1}}, {Excludes: []byte{1}}, {Grafts: []byte{1}}, {FilterKind: 1}, {BlobLimit: 1}, {AllowsOffsetDeltas: true}, {AllowsThin: true},
 		} {

@@ -204,11 +204,19 @@ func (r *visibleRepository) pushRandomly() {
 	r.pushRef(name, tip, func(id object.ID) bool { return r.visible[id] && (id[0]^salt)%8 != 0 || id == omitted })
 }
 
-// forkRandomly returns a whole fork, or one at a visible commit or a tag, with or without tags.
+// forkRandomly returns a whole fork, one with several refs, or one at a visible commit or a tag, with or without tags.
 func (r *visibleRepository) forkRandomly(restrictionInterval int) *visibleRepository {
 	g := r.graph
 	if g.random.IntN(restrictionInterval) > 0 {
 		return &visibleRepository{r.fork(), g, maps.Clone(r.refs), maps.Clone(r.visible)}
+	}
+	if g.random.IntN(3) == 0 {
+		refs, visible := map[string]object.ID{}, idSet{}
+		for _, name := range []string{mainBranch, "refs/heads/other", "refs/tags/0", "refs/workspaces/a"} {
+			refs[name] = g.chooseObject(object.TypeCommit, r.visible)
+			g.addReachable(visible, refs[name])
+		}
+		return &visibleRepository{r.forkWithRefs(refs), g, refs, visible}
 	}
 	root := g.chooseObject(object.TypeCommit, r.visible)
 	request := actorapi.ForkPointRequest{Commit: root.String(), KeepsTags: g.random.IntN(2) == 0}
@@ -357,7 +365,7 @@ func TestHost_otherWorkerFindsCachedChangeTable(t *testing.T) {
 	fork := parent.forkAt("", firstParent.String())
 	restriction := fork.openView().Store.GetRestriction()
 	require.False(t, restriction.HasSharedWalk(t.Context()))
-	_, err := restriction.LoadReachable(t.Context())
+	_, err := restriction.LoadReachable(t.Context(), nil)
 	require.NoError(t, err)
 	parent.node.restartHosts()
 	require.True(t, fork.openView().Store.GetRestriction().HasSharedWalk(t.Context()))

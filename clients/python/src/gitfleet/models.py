@@ -276,11 +276,23 @@ class Token(Model):
     repo: str | None = Field(default=None)
     namespace: str | None = Field(default=None)
     access: str
+    read_namespaces: list[str] = Field(default=[])
+    """Further namespaces that a namespace token may read. With write access it may also fork their
+    repositories into its own.
+    """
     read_repos: list[str] = Field(default=[])
     """Further repositories that the token may read. A namespace write token may also fork them."""
+    push_repos: list[str] = Field(default=[])
+    """Further repositories that the token may read and push to, such as submodules. Requires push or write
+    access.
+    """
     push_refs: list[str] | None = Field(default=None)
     """The only refs that the token may change, such as refs/heads/agent-7/*. A final * matches any suffix,
     and an empty list allows none. By default, those that the caller may change.
+    """
+    max_forks: int | None = Field(default=None)
+    """How many forks a repository write token and the tokens derived from it may create in all. By default
+    16 for the token of a fork, and otherwise unlimited.
     """
     label: str | None = Field(default=None)
     """Names the token's holder in ref events and in the audit log. At most 100 bytes of UTF-8."""

@@ -7,6 +7,7 @@ import (
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -18,6 +19,9 @@ func (l Leader) sendCharge(ctx context.Context, fork *model.Repository, isRefund
 	call := &ChargeCall{Command: catalog.ChargeFork{Fork: fork.State.ID, Charge: *fork.ForkCharge}}
 	call.Command.Charge.IsCancelled = isRefund
 	_, err := router.Call(ctx, l.Router, ChargeMethod, call)
+	if !isRefund {
+		failpoint.WaitIfHeld(failpoint.ForkCharged)
+	}
 	return err
 }
 

@@ -27,7 +27,9 @@ class Operations:
         labels: dict[str, str] | Omitted = OMITTED,
         access: Literal["read", "push", "write"] | Omitted = OMITTED,
         read_repos: list[str] | Omitted = OMITTED,
+        push_repos: list[str] | Omitted = OMITTED,
         push_refs: list[str] | Omitted = OMITTED,
+        max_forks: int | Omitted = OMITTED,
         token_label: str | Omitted = OMITTED,
         idempotency_key: str | Omitted = OMITTED,
     ) -> models.Repository:
@@ -55,8 +57,14 @@ class Operations:
         read_repos: Further repositories that the token may read. A namespace write token may also fork
         them.
 
+        push_repos: Further repositories that the token may read and push to, such as submodules. Requires
+        push or write access.
+
         push_refs: The only refs that the token may change, such as refs/heads/agent-7/*. A final * matches
         any suffix, and an empty list allows none. By default, those that the caller may change.
+
+        max_forks: How many forks a repository write token and the tokens derived from it may create in all.
+        By default 16 for the token of a fork, and otherwise unlimited.
 
         token_label: Names the token's holder in ref events and in the audit log. At most 100 bytes of
         UTF-8.
@@ -78,7 +86,9 @@ class Operations:
                 "labels": labels,
                 "access": access,
                 "read_repos": read_repos,
+                "push_repos": push_repos,
                 "push_refs": push_refs,
+                "max_forks": max_forks,
                 "token_label": token_label,
             },
             idempotency_key=choose_idempotency_key(idempotency_key),
@@ -282,6 +292,8 @@ class Operations:
         ttl_seconds: int | Omitted = OMITTED,
         ref: str | Omitted = OMITTED,
         commit: str | Omitted = OMITTED,
+        refs: dict[str, str] | Omitted = OMITTED,
+        fork_point: str | Omitted = OMITTED,
         keep_tags: bool | Omitted = OMITTED,
         read_only: bool | Omitted = OMITTED,
         deny_force_push: bool | Omitted = OMITTED,
@@ -291,7 +303,9 @@ class Operations:
         labels: dict[str, str] | Omitted = OMITTED,
         access: Literal["read", "push", "write"] | Omitted = OMITTED,
         read_repos: list[str] | Omitted = OMITTED,
+        push_repos: list[str] | Omitted = OMITTED,
         push_refs: list[str] | Omitted = OMITTED,
+        max_forks: int | Omitted = OMITTED,
         token_label: str | Omitted = OMITTED,
         idempotency_key: str | Omitted = OMITTED,
     ) -> models.Repository:
@@ -305,6 +319,11 @@ class Operations:
         the ref to create.
 
         commit: Keep only this commit and its history.
+
+        refs: Instead of ref and commit: the commit id of each of up to 10,000 full ref names, including the
+        default branch. Keep only these refs and their history.
+
+        fork_point: The id of a commit in the kept history, which becomes the default base of a diff.
 
         keep_tags: With ref or commit, also keep the tags of the commits in that history.
 
@@ -322,8 +341,14 @@ class Operations:
         read_repos: Further repositories that the token may read. A namespace write token may also fork
         them.
 
+        push_repos: Further repositories that the token may read and push to, such as submodules. Requires
+        push or write access.
+
         push_refs: The only refs that the token may change, such as refs/heads/agent-7/*. A final * matches
         any suffix, and an empty list allows none. By default, those that the caller may change.
+
+        max_forks: How many forks a repository write token and the tokens derived from it may create in all.
+        By default 16 for the token of a fork, and otherwise unlimited.
 
         token_label: Names the token's holder in ref events and in the audit log. At most 100 bytes of
         UTF-8.
@@ -338,6 +363,8 @@ class Operations:
                 "ttl_seconds": ttl_seconds,
                 "ref": ref,
                 "commit": commit,
+                "refs": refs,
+                "fork_point": fork_point,
                 "keep_tags": keep_tags,
                 "read_only": read_only,
                 "deny_force_push": deny_force_push,
@@ -347,7 +374,9 @@ class Operations:
                 "labels": labels,
                 "access": access,
                 "read_repos": read_repos,
+                "push_repos": push_repos,
                 "push_refs": push_refs,
+                "max_forks": max_forks,
                 "token_label": token_label,
             },
             idempotency_key=choose_idempotency_key(idempotency_key),
@@ -968,9 +997,12 @@ class Operations:
         *,
         repo: str | Omitted = OMITTED,
         namespace: str | Omitted = OMITTED,
-        access: Literal["read", "push", "write"],
+        access: Literal["read", "push", "write", "monitor"],
+        read_namespaces: list[str] | Omitted = OMITTED,
         read_repos: list[str] | Omitted = OMITTED,
+        push_repos: list[str] | Omitted = OMITTED,
         push_refs: list[str] | Omitted = OMITTED,
+        max_forks: int | Omitted = OMITTED,
         label: str | Omitted = OMITTED,
         ttl_seconds: int | Omitted = OMITTED,
         idempotency_key: str | Omitted = OMITTED,
@@ -979,13 +1011,22 @@ class Operations:
 
         Result: The token, which expires no later than that of the caller.
 
-        repo: Exactly one of repo and namespace is required.
+        repo: Exactly one of repo and namespace is required, except that a monitor token has neither.
+
+        read_namespaces: Further namespaces that a namespace token may read. With write access it may also
+        fork their repositories into its own.
 
         read_repos: Further repositories that the token may read. A namespace write token may also fork
         them.
 
+        push_repos: Further repositories that the token may read and push to, such as submodules. Requires
+        push or write access.
+
         push_refs: The only refs that the token may change, such as refs/heads/agent-7/*. A final * matches
         any suffix, and an empty list allows none. By default, those that the caller may change.
+
+        max_forks: How many forks a repository write token and the tokens derived from it may create in all.
+        By default 16 for the token of a fork, and otherwise unlimited.
 
         label: Names the token's holder in ref events and in the audit log. At most 100 bytes of UTF-8.
 
@@ -1000,8 +1041,11 @@ class Operations:
                 "repo": repo,
                 "namespace": namespace,
                 "access": access,
+                "read_namespaces": read_namespaces,
                 "read_repos": read_repos,
+                "push_repos": push_repos,
                 "push_refs": push_refs,
+                "max_forks": max_forks,
                 "label": label,
                 "ttl_seconds": ttl_seconds,
             },

@@ -1,0 +1,17 @@
+package client
+
+import (
+	"context"
+
+	"gitfleet/api"
+)
+
+// FindMergeBase returns the id of a best common ancestor of two revisions, or "" if they have none. An empty base is
+// the fork point.
+func (c *Client) FindMergeBase(ctx context.Context, name, base, head string) (string, error) {
+	page, err := getJSON[api.Comparison](ctx, c, buildRepositoryPath(name)+"/compare", buildQuery("base", base, "head", head, "limit", "1"))
+	if err != nil {
+		return "", err
+	}
+	return string(page.MergeBase), nil
+}
