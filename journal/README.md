@@ -49,6 +49,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Five voters for shard 0](design/five-voters.md)
 - [Flaky tests](design/flaky-tests.md)
 - [Forced recovery](design/forced-recovery.md)
+- [Forks with several refs](design/fork-refs.md)
 - [Updating a fork from its parent](design/fork-updates.md)
 - [Slow forks through proxies](design/forks-through-proxies.md)
 - [Moves beside a full disk](design/full-disks.md)
@@ -80,6 +81,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Counting the forks of a token](design/max-forks.md)
 - [Finding guards that no test needs](design/mutation-testing.md)
 - [The feed of a namespace](design/namespace-feed.md)
+- [Daily work without the admin token](design/narrow-tokens.md)
 - [New deltas](design/new-deltas.md)
 - [Node health](design/node-health.md)
 - [Runtime settings and shutdown of a node](design/node-process.md)
