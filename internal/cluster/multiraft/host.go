@@ -62,6 +62,8 @@ type Config struct {
 	// MinResignationTimeout extends the time after which a leader with a silent quorum or a stalled log steps down.
 	// Nodes use 0. Tests set it so that a starved goroutine or a slow disk does not end a term.
 	MinResignationTimeout time.Duration
+	// HasOldPeers, if not nil, reports whether the cluster version is below 5. It must not block.
+	HasOldPeers func() bool
 	// CPUCount decides whether the executor uses several goroutines. The default is that of the process.
 	CPUCount int
 }
@@ -122,7 +124,7 @@ func Open(config Config) (*Host, error) {
 	coreConfig := core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,
 		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes, BusyEntryCount: busyEntryCount,
-		MinResignationTicks: uint64(config.MinResignationTimeout / core.TickInterval), RunLanes: runLanes}
+		HasOldPeers: config.HasOldPeers, MinResignationTicks: uint64(config.MinResignationTimeout / core.TickInterval), RunLanes: runLanes}
 	if cmp.Or(config.CPUCount, threads.GetLimit()) >= minLaneCPUCount {
 		coreConfig.LaneCount = maxLaneCount
 	}
