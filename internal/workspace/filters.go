@@ -8,7 +8,7 @@ import (
 )
 
 // A clean filter may encrypt a file, as git-crypt does, and nothing tells such a filter from others. So a file with a
-// filter is uploaded only as git add would store it. The exception is Git LFS, whose objects origin cannot store.
+// filter is uploaded only as git add would store it. The exception is Git LFS, which keeps the content as it is.
 
 // listFilteredEntries returns the entries of tree whose attributes, as git sees them, select one of filters.
 func listFilteredEntries(git gitRunner, filters map[string]bool, tree string) ([]indexEntry, error) {

@@ -65,10 +65,6 @@ func (c *clone) listRepositoryOmissions(refs *localRefs) ([]string, error) {
 	if hasFile(filepath.Join(c.gitDirectory, "info", "sparse-checkout")) {
 		omissions = append(omissions, "the patterns of the sparse checkout")
 	}
-	if containsFile(filepath.Join(c.commonDirectory, "lfs", "objects")) {
-		omissions = append(omissions, "the Git LFS objects of commits and of the index; "+
-			"the LFS files in the working tree are stored with their content")
-	}
 	localIDs := maps.Clone(refs.otherIDs)
 	if localIDs["refs/stash"] != "" {
 		omissions = append(omissions, "the stashes")

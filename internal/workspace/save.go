@@ -78,6 +78,7 @@ func Save(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 
+	omissions = append(omissions, c.uploadLFSObjects(append(refs.listTips(), indexCommit))...)
 	d := index.details
 	d.add(kindDirectory, files.details[kindDirectory]...)
 	d.add(kindOmitted, slices.Concat(omissions, files.details[kindOmitted])...)

@@ -17,6 +17,7 @@ const (
 		git config filter.lfs.clean 'cat > .git/lfs/objects/content; echo pointer'
 		printf '#!/bin/sh\nexit 1\n' > .git/hooks/pre-push; chmod +x .git/hooks/pre-push
 		echo weights > model.bin; git add .; git commit -m model`
+	commitLostLFSPointer = `; printf 'version https://git-lfs.github.com/spec/v1\noid sha256:%064d\nsize 1\n' 0 > lost; git add lost; git commit -m lost`
 )
 
 func TestSave_reportsOmissions(t *testing.T) {
@@ -35,7 +36,7 @@ func TestSave_reportsOmissions(t *testing.T) {
 		"git~1":                        `echo x > git~1`,
 		"other working trees":          `git worktree add ../other`,
 		"sparse checkout":              `git sparse-checkout init --cone`,
-		"Git LFS objects":              commitLFSFile,
+		"Git LFS objects":              commitLFSFile + commitLostLFSPointer,
 	} {
 		t.Run(expected, func(t *testing.T) {
 			origin := startTest(t)

@@ -12,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/lfs"
+	"gitfleet/internal/workspace"
 	"gitfleet/test/testcluster"
 )
 
@@ -337,4 +339,36 @@ func TestLFS_importBringsTheObjectsOfEveryCommit(t *testing.T) {
 	runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/local")
 	f.requireLFSObjects("team/local", old, current, later)
 	require.False(t, runJSON[api.Repository](cli, "repo", "update", "team/local", "--require-lfs-objects=false").RequireLFSObjects)
+}
+
+func TestLFS_workspaceHasTheObjectsOfUnpushedCommitsAndOfTheIndex(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 1})
+	f.Nodes[0].CreateRepository("team/app")
+	author := testcluster.NewLFSWorkTree(t)
+	author.CommitFile("model.bin", []byte("pushed"))
+	author.RunGit("push", f.Nodes[0].GetRemote("team/app"), "main")
+	sandbox := testcluster.CloneLFSWorkTree(t, f.Nodes[0].GetRemote("team/app"))
+	committed, staged := []byte("committed"), []byte("staged")
+	sandbox.CommitFile("model.bin", committed)
+	sandbox.CommitFile("model.bin", staged)
+	sandbox.RunGit("reset", "--soft", "HEAD~")
+	saved, err := workspace.Save(t.Context(), workspace.Options{Directory: sandbox.Directory, Environment: gittest.BuildEnvironment(), Name: "agent"})
+	require.NoError(t, err)
+	require.Empty(t, saved.Omitted)
+	f.requireLFSObjects("team/app", committed, staged)
+}
+
+func TestLFS_housekeepingRemovesAnAbandonedUploadAfterItsProtection(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 1, NodeFlags: []string{"--unreachable-retention=0s", "--lfs-protection=2s"}})
+	f.Nodes[0].CreateRepository("team/app")
+	pointer := f.uploadLFSObject("team/app", testcluster.GenerateBytes(1, 2<<20))
+	testcluster.WaitUntil(t, func() error {
+		if files := f.Nodes[0].ListFiles("blobs"); len(files) > 0 {
+			return fmt.Errorf("the node has %v", files)
+		}
+		return nil
+	})
+	response := f.sendRequest(f.AdminToken, "POST", "/v1/repos/team/app/commits", newOrphanRequest("main", "model", string(pointer.Encode())))
+	require.Equal(t, 409, response.StatusCode)
+	require.Contains(t, string(response.Body), "missing LFS object")
 }
