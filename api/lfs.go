@@ -32,6 +32,8 @@ type LFSBatchResponse struct {
 type LFSObject struct {
 	OID  string `json:"oid"`
 	Size int64  `json:"size"`
+	// IsAuthenticated tells the client that the actions need no further credentials.
+	IsAuthenticated bool `json:"authenticated,omitempty"`
 	// Actions has the operation of the request as its key.
 	Actions map[string]LFSAction `json:"actions,omitempty"`
 	Error   *LFSError            `json:"error,omitempty"`

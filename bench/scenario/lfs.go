@@ -18,6 +18,8 @@ import (
 	"gitfleet/internal/git/lfs"
 )
 
+const cachedBytesMetric = "gitfleet_cache_filled_bytes_total"
+
 // lfsContent is incompressible.
 type lfsContent struct {
 	data     []byte
@@ -92,7 +94,7 @@ func (s *LFSBurst) Execute(ctx context.Context, run *Run) error {
 	if err == nil {
 		err = client.transfer(ctx, "LFS upload", http.MethodPut, parent, content)
 	}
-	forks := make([]repository, s.ForkCount)
+	forks, cachedBefore := make([]repository, s.ForkCount), run.sumMetric(cachedBytesMetric) // A burst of forks prefetches.
 	if err == nil {
 		err = runTasks(ctx, s.ForkCount, maxSetupClients, func(ctx context.Context, index int) (err error) {
 			forks[index], err = run.forkWithRetries(ctx, parent.name, run.formatName("weights-%d", index))
@@ -111,12 +113,12 @@ func (s *LFSBurst) Execute(ctx context.Context, run *Run) error {
 				return err
 			}
 			phase.Store(run.withLabel("with downloads"))
-			sentBefore, start := run.sumMetric("gitfleet_cache_filled_bytes_total"), time.Now()
+			start := time.Now()
 			err := runTasks(ctx, s.ForkCount, s.ForkCount, func(ctx context.Context, index int) error {
 				return client.transfer(ctx, "LFS download", http.MethodGet, forks[index], content)
 			})
 			fmt.Fprintf(s.Output, "%d downloads took %.1f s; %.2f copies of the object entered the caches of %d nodes\n", s.ForkCount,
-				time.Since(start).Seconds(), (run.sumMetric("gitfleet_cache_filled_bytes_total")-sentBefore)/float64(s.ObjectBytes), len(run.Deployment.Nodes))
+				time.Since(start).Seconds(), (run.sumMetric(cachedBytesMetric)-cachedBefore)/float64(s.ObjectBytes), len(run.Deployment.Nodes))
 			return err
 		})
 	})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"strings"
@@ -13,6 +14,10 @@ import (
 )
 
 // This file routes the requests of Git LFS. journal/design/lfs.md explains the status codes.
+
+// lfsAuthorizationHeader carries the token of a batch to its transfers. Without it, git-lfs sends a whole object before it
+// learns that it needs credentials. With the name Authorization, a client with http.extraHeader would send that twice.
+const lfsAuthorizationHeader = "Gitfleet-Authorization"
 
 // serveLFS serves the path after the LFS endpoint of the repository name.
 func (s *Server) serveLFS(writer http.ResponseWriter, request *http.Request, name, path string) {
@@ -31,7 +36,7 @@ func (s *Server) serveLFS(writer http.ResponseWriter, request *http.Request, nam
 	s.serveCall(writer, request, gitservice.LFSWork, func(c *call) error {
 		c.repository, c.writeError = name, writeLFSError
 		request.SetPathValue("oid", strings.TrimPrefix(path, lfsObjectPrefix))
-		token, _ := auth.ParseAuthorization(request.Header.Get("Authorization"))
+		token, _ := auth.ParseAuthorization(cmp.Or(request.Header.Get(lfsAuthorizationHeader), request.Header.Get("Authorization")))
 		if token == "" {
 			return s.git.PaceError(c.ctx, status.Errorf(status.Unauthenticated, "a token is required, as the password or in the header 'Authorization: Bearer TOKEN'"))
 		}

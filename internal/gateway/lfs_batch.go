@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 
 	"gitfleet/api"
@@ -97,20 +96,18 @@ func newLFSError(err error) *api.LFSError {
 	return &api.LFSError{Code: getLFSStatusCode(err), Message: err.Error()}
 }
 
-// newLFSAction returns the action of an object without its id. git-lfs uses the remote's credentials for the same host.
-// The action has them only for another host, because a client with http.extraHeader would send the header twice.
+// newLFSAction returns the action of an object without its id.
 func (s *Server) newLFSAction(c *call) api.LFSAction {
-	action := api.LFSAction{URL: s.getBaseURL(c.request) + "/" + c.Subject + ".git/info/lfs/" + lfsObjectPrefix}
-	if public, err := url.Parse(s.config.PublicURL); err == nil && public.Host != "" && public.Host != c.request.Host {
-		action.Header = map[string]string{"Authorization": c.request.Header.Get("Authorization")}
+	return api.LFSAction{
+		URL:    s.getBaseURL(c.request) + "/" + c.Subject + ".git/info/lfs/" + lfsObjectPrefix,
+		Header: map[string]string{lfsAuthorizationHeader: "Bearer " + c.Token},
 	}
-	return action
 }
 
 func (b *lfsBatch) addAction(index int, query string) {
 	action := b.action
 	action.URL += b.pointers[index].OID.String() + query
-	b.objects[index].Actions = map[string]api.LFSAction{b.operation: action}
+	b.objects[index].Actions, b.objects[index].IsAuthenticated = map[string]api.LFSAction{b.operation: action}, true
 }
 
 func (s *Server) answerLFSDownloads(c *call, batch *lfsBatch) error {

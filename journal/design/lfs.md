@@ -49,6 +49,15 @@ the commit. But three operations install a new root above an old one, and the ne
 The first two treat absent and hidden objects alike, so the refusal reveals nothing. Rejecting such a pointer at the push would have been
 simpler, but either tells hidden from absent objects, or forbids pointers to other servers. A list of all earlier roots in the lineage would avoid the refusal, but has to survive flattening and restores.
 
-## Status codes
+## What the model test found
+
+The set of objects that a root reaches is cached for the cluster, under a key of the packs up to the root's. An LFS object can be in a later pack
+than its pointer, so two forks of one commit shared a set that was right for only one. 3 of the first 8 histories lost an object or failed a
+collection's proof. The key now covers every pack with an LFS entry.
+
+## The client
+
+A first version left credentials out of the actions, because git-lfs knows those of the remote. With a token in the URL, it then sent a
+whole object of 600 MB, got 401, and sent it again. An action now has the token in a header of its own.
 
 git-lfs treats 422 to an upload as success, and does not repeat a batch after 503 or 504. So a wrong hash gets 400, and each transient failure 429.

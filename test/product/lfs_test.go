@@ -67,7 +67,10 @@ func TestLFS_gitLFSClonesPushesFetchesAndForks(t *testing.T) {
 	for _, size := range lfsSizes {
 		author.CommitFile(fmt.Sprint(size, ".bin"), testcluster.GenerateBytes(1, size))
 	}
-	author.RunGit("push", f.Nodes[0].WithToken(base.Token).GetRemote("team/base"), "main")
+	author.Environment = []string{"GIT_TRACE=1"}
+	trace := author.TraceGit("push", f.Nodes[0].WithToken(base.Token).GetRemote("team/base"), "main")
+	require.Contains(t, trace, "HTTP: PUT")
+	require.NotContains(t, trace, "HTTP: 401", "git-lfs sends each object once")
 	fork := f.Nodes[0].ForkRepository("team/base", "team/fork")
 	require.True(t, fork.RequireLFSObjects)
 	require.Zero(t, fork.SizeBytes)
