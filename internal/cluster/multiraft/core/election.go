@@ -58,10 +58,16 @@ func (r *Replica) tickLeadership() {
 		r.election.campaignTick++ // Time spent on the local disk does not count against the election.
 	case r.node.now >= r.election.campaignTick && r.canCampaign():
 		r.election.isYielding = false
-		r.postponeCampaign(preVoteTicks)
+		r.postponeCampaign(r.getPreVoteTicks())
 		_ = r.raft.Campaign() // It never fails.
 		r.markStepped()
 	}
+}
+
+// getPreVoteTicks backs off on a node with thousands of leaderless replicas, whose campaigns would otherwise keep it too busy to win any.
+func (r *Replica) getPreVoteTicks() uint64 {
+	const maxCampaignsPerTick = 512
+	return max(preVoteTicks, min((r.node.now-r.election.leaderlessTick)/4, uint64(len(r.node.awakeReplicas)/maxCampaignsPerTick)))
 }
 
 func (r *Replica) canCampaign() bool {

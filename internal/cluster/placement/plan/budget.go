@@ -13,6 +13,8 @@ const (
 	// One of shardsPerClusterMove shards may move at once, and at least the unmultiplied limits of minBusyNodeCount nodes.
 	shardsPerClusterMove = 32
 	minBusyNodeCount     = 4
+	// maxBalanceReceiverCount bounds the nodes that are filled at once. Each costs its senders handshakes and heartbeats.
+	maxBalanceReceiverCount = 24
 )
 
 // moveBudget bounds the running moves of each node, and those of the cluster.

@@ -220,7 +220,23 @@ func (p *planner) balanceReplicas() {
 			shardsByMember[replica.index] = append(shardsByMember[replica.index], &p.shards[i])
 		}
 	}
-	for destinations := slices.Clone(eligible); len(destinations) > 0; {
+	// Unlike a repair, balancing also counts the moves that wait. They may wait because their nodes are overloaded.
+	movingCount, receivers := 0, map[*member]bool{}
+	for i := range p.shards {
+		if shard := &p.shards[i]; shard.IsMoving() {
+			movingCount++
+			for _, receiver := range shard.Joining {
+				receivers[p.byID[receiver]] = true
+			}
+		}
+	}
+	for destinations := slices.Clone(eligible); movingCount < p.maxClusterMoves; {
+		if len(receivers) >= maxBalanceReceiverCount {
+			destinations = slices.DeleteFunc(destinations, func(m *member) bool { return !receivers[m] })
+		}
+		if len(destinations) == 0 {
+			return
+		}
 		destination := slices.MinFunc(destinations, compareLoad)
 		minSourceCount := destination.replicaCount + 2
 		if destination.replicaCount >= lower {
@@ -229,8 +245,10 @@ func (p *planner) balanceReplicas() {
 			// New nodes do not take replicas from each other while they fill.
 			minSourceCount = max(minSourceCount, lower)
 		}
-		if p.isBusy(destination) || destination.awaitsReturns || !p.hasClusterBudget() || !p.moveBestReplica(destination, minSourceCount, shardsByMember) {
+		if p.isBusy(destination) || destination.awaitsReturns || !p.moveBestReplica(destination, minSourceCount, shardsByMember) {
 			destinations = slices.DeleteFunc(destinations, func(m *member) bool { return m == destination })
+		} else {
+			movingCount, receivers[destination] = movingCount+1, true
 		}
 	}
 }

@@ -263,3 +263,17 @@ func TestComputeMoveFactor_growsOnlyWithReplicasOrSurplus(t *testing.T) {
 	require.Equal(t, 1, computeMoveFactor(26, 1000, 8192))
 	require.Equal(t, 1, computeMoveFactor(192, 100, 192))
 }
+
+func TestPlanMoves_fillsFewNodesAtOnceAndAddsNoMovesToWaitingOnes(t *testing.T) {
+	m := updateNodes(NewMap("test", createNodes(0, 3, 3), 2048), createNodes(3, 300, 3)...)
+	changed := PlanMoves(m, testMaxMoves, nil)
+	receivers, waiting := map[model.NodeID]bool{}, map[model.ShardID]bool{}
+	for _, shard := range changed {
+		receivers[shard.Joining[0]], waiting[shard.ID] = true, true
+	}
+	require.Len(t, changed, 2048/shardsPerClusterMove)
+	require.Len(t, receivers, maxBalanceReceiverCount)
+	for _, shard := range PlanMoves(m.Apply(m.NewUpdate(nil, changed)), testMaxMoves, waiting) {
+		require.Empty(t, shard.Joining)
+	}
+}
