@@ -16,3 +16,10 @@ The three nodes shared four cores with six clients, which made about 200 pushes 
 | None | 3 s | 1.39 to 1.44 | 0.39 to 0.50 |
 
 Without a limit, one tick holds the Raft executor for all of that work, which on a slower machine could cost the two survivors their quorum.
+
+## An earlier start, not adopted
+
+A prototype started the demotions one tick earlier for each 512 exposed groups, at 1.4 s at the earliest. In the scripted group, all 4,096 then ended by 2.3 s.
+Four kills of real nodes on four cores of an overloaded machine showed no gain. A second crash after 2.0, 2.3, 2.3 and 2.6 s left 7,681, 436, 8,193 and 8,193 shards leaderless 9 s later,
+and the slowest request took up to 2.36 s. The restart may not have ended by then, and there was no control run. The earlier start competes with the requests that waited for the elections,
+so it needs a measurement on a quiet machine first.

@@ -54,3 +54,8 @@ A shutdown that takes longer than 2 s demotes the first nodes, and the remaining
 missing machine wait for it. The status, the log and a metric name the command for that. Finding it calls every node, so above 32 nodes only the replicas of shard 0 log it.
 
 With exactly five nodes, a dead or draining one has no replacement. The planner then drops its replica, and returns to five when a fifth node can hold one.
+
+Moves can give any shard five voters for a moment, so no report is omitted below cluster version 5.
+
+With five voters, `test/storm` failed once beside a fault run on the same four overloaded cores: no placement leader was reachable for two minutes after the loss of the first.
+It passed on quieter cores, where that phase took 8.7 s. Overloaded cores are a known cause, but the share of the two further voters was not measured.
