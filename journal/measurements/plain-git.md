@@ -1,0 +1,103 @@
+# What stands between plain git and 1.3 times
+
+## Problem
+
+With 30,000 sessions and client TLS, an operation takes [1,236 µs](release-comparisons.md), and 1.3 times the rate of 06eae7c needs 1,077. Small changes had gained
+little, so each structural change was first measured as a prototype. **None was kept, and the target is still missed.**
+
+## Method
+
+The variants were switches in one build of 6721651, which changed in random order every 0.5 s. Twelve nodes with 8,192 shards had 12 vCPUs of a quiet 32-core machine, with
+5,000 sessions and 256 clients, at saturation. CPU time includes the workers. Each variant ran for about 3.6 s in each of three runs. The standard error of a mean of three is about
+2%, so **only the two upper bounds show a clear gain.**
+
+## Each change by itself
+
+| µs for an operation | Each run | Mean against the first row | Outcome |
+| --- | --- | --: | --- |
+| **First series,** unchanged | 1,364, 1,354, 1,320 | | |
+| No term report, as with a lease | 1,306, 1,239, 1,253 | -5.9% | An upper bound. It is unsafe |
+| The capabilities of protocol v2 without the owner | 1,289, 1,267, 1,256 | -5.6% | An upper bound. `info/refs` would answer a revoked token or a deleted repository with 200 |
+| The log always syncs asynchronously | 1,314, 1,300, 1,262 | -4.0% | The second series did not repeat it |
+| The runtime's monitor thread sleeps 1 ms longer | 1,321, 1,294, 1,287 | -3.4% | The same |
+| 16 ms between the log's syncs instead of 8 | 1,371, 1,324, 1,310 | -0.8% | No gain |
+| Always one thread | 1,416, 1,293, 1,395 | +1.6% | It also completed 12% fewer operations |
+| Always all threads | 1,369, 1,362, 1,294 | -0.3% | No gain |
+| `SCHED_BATCH` for nodes and workers | 1,345, 1,368, 1,360 | +0.9% | No gain |
+
+| µs for an operation | Each run | Mean against the first row | Writes to peers for an operation |
+| --- | --- | --: | --: |
+| **Second series,** unchanged | 1,298, 1,100, 1,086 | | 5.3 |
+| Every sender writes its own frame | 1,336, 1,156, 1,099 | +3.1% | 7.6 |
+| Under a backlog, one goroutine writes to all peers every 1 ms | 1,266, 1,072, 1,095 | -1.5% | 4.1 |
+| Every 2 ms | 1,250, 1,151, 1,091 | +0.2% | 3.7 |
+| Every 4 ms | 1,381, 1,191, 1,142 | +6.6% | 3.6 |
+| Every 3 ms, with or without a backlog | 1,292, 1,147, 1,123 | +2.2% | 3.0 |
+| Asynchronous syncs | 1,317, 1,090, 1,067 | -0.3%, and 16 µs more in kernel threads | 5.4 |
+| The slower monitor thread | 1,279, 1,139, 1,087 | +0.6% | 5.3 |
+| Both | 1,274, 1,081, 1,045 | -2.4%, and 16 µs more in kernel threads | 5.5 |
+
+Wrong guess: that frames which wait for each other would save most of the cost of messages. Nearly halving the writes saved nothing. Presumably a request that waits in a send
+queue is missing from a run queue, so each wake-up of a node finds less work. A call costs 70 to 100 µs by the first two bounds, and a write about 15.
+
+An operation makes 0.91 calls for advertisements, 0.99 for `ls-refs` and `fetch`, 0.25 for pushes and 1.13 for term reports to other nodes. It also sends 1.2 Raft messages, calls
+a worker 0.3 times and syncs the log 0.13 times. No other call exceeds 0.03.
+
+## The monitor thread
+
+Every ordinary system call after an idle moment makes Go's monitor thread poll every 70 µs. At saturation that thread uses only 10 µs an operation. At 4,500 operations/s, a timer slack of 1 ms for it alone gave
+1,721 µs against 1,815, in one run from which the host withheld 159 vCPU seconds. A slack of 0.25 or 0.5 ms for all threads gave 1,775 and 1,801.
+
+It was not built. Only the thread itself, or a process with `CAP_SYS_NICE`, can set its slack, so the program would have to wrap `pthread_create` and rely on the order in which the runtime starts threads. A blocked system call would
+also keep its processor for 1 to 2 ms, and the effect of that on requests during a checkpoint was not measured. **It is the best lead for half load.**
+
+## What 30,000 sessions add
+
+The one run at that size was disturbed by its host, so these are counts from one node with 2,500 sessions on a busy guest. Workers loaded 28 pack entries for an operation just after the setup, 15 after about
+14 operations of each session, and 3.6 in the end. With 5,000 sessions on 12 nodes they load 1.8. The window of the comparison covers about the 6th to the 36th operation of each session, so it includes part of that decline, which has two causes:
+
+- The setup pushes many commits at once, so each session's first fetch goes to its actor.
+- The pool doubles from four workers to eight during the window, which moves half of the actors.
+
+| Option | Outcome |
+| --- | --- |
+| A push of several commits caches only the trees of the newest | No change in two clusters side by side: 25.9 entries for an operation against 25.4, and 898 µs against 902. Presumably the first fetches displace the trees anyway. Dropped |
+| The pool doubles when two thirds full | Not built. It would only move the same work before the window |
+
+## Not built
+
+| Idea | Reason |
+| --- | --- |
+| `ls-refs` reuses the confirmation of the capabilities on its connection | A pooling proxy can deliver another command's request there. Git echoes only the presence of two capabilities, which cannot identify a command |
+| Every response of a follower confirms all of its terms, by a counter of their changes | At full size a node wins an election every 2 s, and a gateway uses a route every 15 s, so the counter would nearly always differ |
+| Fewer allocations | Of the 78 KB that nodes allocate for an operation, about half are in crypto/tls. The largest sites of this project have 3.5, 1.6, 1.4 and 1.4 KB, and none has 0.3% of the CPU time |
+
+## Where the time goes
+
+This is an estimate. The shares are from `perf record -g` of five nodes and their workers, with 4,000 sessions and 1,024 shards, on a guest whose host withheld much CPU time. That inflates whatever misses
+the caches, so the public-key operations have [their earlier figure](../design/client-path.md#what-is-left), the monitor thread has the one above, and the other rows share the rest of 1,236 µs. The floors are estimates too, and assume that clients reach the owner directly.
+
+| µs for an operation | Now | Floor | What stands in the way |
+| --- | --: | --: | --- |
+| X25519 and the signature | 180 | 180 | crypto/tls |
+| The rest of the handshake | 86 | 86 | crypto/tls |
+| System calls on clients' sockets | 87 | 87 | Git's connection and its 3.4 requests |
+| Routing and calls, with their sockets | 170 | 30 | 3.3 calls, each of which carries a check |
+| Workers | 152 | 65 | Cold caches, and the blobs' delta chains |
+| HTTP, TLS records, tokens and admission | 145 | 37 | Many functions, each repeated for 3.4 requests |
+| Raft and applying | 97 | 25 | Three replicas |
+| The owner | 87 | 25 | Lookups that miss the processor's caches |
+| Scheduler and monitor thread | 74 | 25 | No number of threads changed the total |
+| Checkpoints and other background work | 55 | 7 | A file and a sync for each repository on each replica |
+| The log | 47 | 13 | A longer interval gained nothing |
+| Garbage collection | 33 | 8 | |
+| Sending packs | 23 | 23 | |
+| **Sum** | **1,236** | **611** | Allocation is 9%, spread over the rows |
+
+The missing 159 µs are 13%. Both unsafe bounds together are 11.5%, and every safe change above is within the error. So 1.3 times needs either fewer checks at the owner, or clients that
+connect to the owner, as [the proxy](../design/proxy.md) does.
+
+## Three plain nodes
+
+The suspicion was that the limiter's wait for a busy repository causes the worse fetch p99. Without that wait, one run on a busy guest took 472 µs against 506, with a fetch p99 of 35 ms against 47.
+Release 0b2bdf3 took 351 µs and 26 ms. Three further rounds, while the host withheld much CPU time, showed no difference from the wait. **The cause is still not established, and the loss has not been won back.**
