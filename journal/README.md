@@ -161,6 +161,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Measurements of release 0b2bdf3](measurements/measurements-0b2bdf3.md)
 - [Runs behind the current figures](measurements/measurements.md)
 - [The tail of the mixed scenario](measurements/mixed-scenario.md)
+- [What stands between plain git and 1.3 times](measurements/plain-git.md)
 - [Bottlenecks on separate machines](measurements/real-machines.md)
 - [Comparisons between releases](measurements/release-comparisons.md)
 - [Release 0b2bdf3 on separate machines](measurements/scale-0b2bdf3.md)
