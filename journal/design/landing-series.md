@@ -1,0 +1,40 @@
+# A series of landings in one pack
+
+## Problem
+
+256 writers landed 2,239 commits a second on one branch, against a target of 4,000. Each landing took 306 µs in the one thread of `Prepare`, and 140 µs
+in its batch's replication and in compactions. The merge itself was 17% of `Prepare`. The rest followed from storing each result before the next merge:
+
+| Part of `Prepare` | Share |
+| --- | --: |
+| Building, validating and adding the landing's own pack | 43% |
+| Indexing the pushed pack | 14% |
+| Advancing the history to the new tip | 8% |
+| Within those, lookups in hundreds of small packs | 21% |
+
+Every batch of 128 packs also made a compaction due, which cost a quarter as much as `Prepare` and needed a batch of its own.
+
+## Invariant
+
+Consecutive landings of Git clients on one branch form a **series**. Its tip and trees stay in memory, and its objects go into one pack.
+
+**Each landing of a series gets the commit that it would get alone, and the pack is stored only if it is valid and all of them are accepted.**
+
+The history stays at the first tip. That is exact while no two landings share an unlanded commit, an original or a copy, because the earlier ones then
+add nothing that a later one reaches. A series ends at a landing that does share one, and at any other that is not a plain success: a conflict, a fast-forward,
+a bad pack. The ordinary path decides that one, and the next series follows it, so the order is kept and a series rejects nothing.
+
+| What else touches the data | Why the invariant holds |
+| --- | --- |
+| Validation, restricted forks | Each pushed pack is validated alone, and the result again like a pushed pack. If that fails, the rest of the batch takes the ordinary path |
+| Rules for refs, attribution, resent pushes | They see one update for each landing, as before |
+| Compaction, collection, forks, backup, repair, upgrade | The result is an ordinary inline pack of an ordinary effect |
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A cheap provisional pack for each landing, so that the merge code stays as it is | Not built. By the profile it saves 8%, because the real pack is still built and validated |
+| Build and validate each landing's pack on a second thread | Not built. It keeps the lookups, the compactions and the 140 µs |
+| Skip the second validation | Rejected. It is what refuses a merged `.gitmodules`, and what proves that the pack is complete |
+| **One pack for a series** | Chosen |
