@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
-	"sync"
 	"time"
 
 	"gitfleet/internal/git/ingest"
@@ -16,8 +14,6 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/panics"
-	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
@@ -26,12 +22,8 @@ import (
 // one, and stored only if every landing in it is accepted. A series rejects nothing: addPush decides
 // the landing at which it ends.
 
-const (
-	// minSeriesLength is the number of consecutive landings from which a series saves time.
-	minSeriesLength = 3
-	// maxIndexedAheadCount pushed packs are indexed while a series merges the preceding ones.
-	maxIndexedAheadCount = 16
-)
+// minSeriesLength is the number of consecutive landings from which a series saves time.
+const minSeriesLength = 3
 
 // countSeriesLandings returns the number of leading mutations that are a Git client's only landing, on one branch.
 func countSeriesLandings(mutations []actorapi.Mutation) int {
@@ -68,10 +60,9 @@ func (d *effectBuilder) addLandingSeries(ctx context.Context, mutations []actora
 	series := merge.NewSeries(ctx, d.store, history, tip, model.MaxInlinePackBytes)
 	defer series.Release()
 	var pushes []*push
-	for p, err := range d.iterateIndexedLandings(ctx, mutations) {
-		if err == nil {
-			err = p.joinSeries(ctx, series, tip, len(pushes) == 0)
-		}
+	for index := range mutations {
+		p := &push{effectBuilder: d, mutation: &mutations[index], store: d.store}
+		err := p.joinSeries(ctx, series, tip, index == 0)
 		if _, isRefusal := errors.AsType[*merge.Refusal](err); isRefusal || errors.Is(err, merge.ErrSeriesEnded) || errors.Is(err, merge.ErrPackTooLarge) {
 			break
 		} else if err != nil {
@@ -91,66 +82,26 @@ func (d *effectBuilder) addLandingSeries(ctx context.Context, mutations []actora
 	return results, err
 }
 
-// indexLanding validates the pack and the command of a landing, which does not depend on the series. It does not change d.
-func (d effectBuilder) indexLanding(ctx context.Context, mutation *actorapi.Mutation) (_ *push, err error) {
-	defer panics.Recover(&err, status.Internal)
-	p := &push{effectBuilder: &d, mutation: mutation, store: d.store}
-	p.resolveLandings()
-	if p.checkCommands(); p.isRejected() {
-		return nil, merge.ErrSeriesEnded
-	}
-	if work, err := p.indexSmallPack(ctx, mutation.Pack); err != nil || work.UnpackError != "" {
-		return nil, cmp.Or(err, merge.ErrSeriesEnded)
-	}
-	update := p.mutation.Updates[0]
-	if reason, err := p.checkTarget(ctx, &model.Ref{Name: update.Name, ID: update.New}, object.ID{}); reason != "" || err != nil {
-		return nil, cmp.Or(err, merge.ErrSeriesEnded)
-	}
-	return p, nil
-}
-
-// iterateIndexedLandings yields indexLanding for each of mutations, up to the first error. Another goroutine computes
-// the next results meanwhile. They are never more than the consumer has taken, which bounds the waste if it stops.
-func (d *effectBuilder) iterateIndexedLandings(ctx context.Context, mutations []actorapi.Mutation) iter.Seq2[*push, error] {
-	return func(yield func(*push, error) bool) {
-		indexer := *d
-		indexer.store = d.store.WithAccount(d.store.GetAccount()).WithLookupCache()
-		var indexing sync.WaitGroup
-		defer indexing.Wait()
-		var next []*push
-		var nextErr error
-		indexNext := func(count int) {
-			for next = nil; len(next) < count && len(mutations) > 0 && nextErr == nil; mutations = mutations[1:] {
-				var p *push
-				if p, nextErr = indexer.indexLanding(ctx, &mutations[0]); nextErr == nil {
-					next = append(next, p)
-				}
-			}
-		}
-		indexNext(1)
-		for takenCount := 0; len(next) > 0; indexing.Wait() {
-			current := next
-			takenCount += len(current)
-			indexing.Go(func() { indexNext(min(takenCount, maxIndexedAheadCount)) })
-			for _, p := range current {
-				p.effectBuilder, p.store = d, d.store.WithPack(p.store.ListPacks()[len(d.store.ListPacks()):]...)
-				if !yield(p, nil) {
-					return
-				}
-			}
-		}
-		if nextErr != nil {
-			yield(nil, nextErr)
-		}
-	}
-}
-
 // joinSeries adds the landing of p to series, which has started at tip, and sets the new id of its update.
 func (p *push) joinSeries(ctx context.Context, series *merge.Series, tip odb.Location, isFirst bool) error {
-	if len(p.mutation.Pack) > 0 {
+	p.resolveLandings()
+	if p.checkCommands(); p.isRejected() {
+		return merge.ErrSeriesEnded
+	}
+	work, err := p.indexSmallPack(ctx, p.mutation.Pack)
+	if err != nil {
+		return err
+	}
+	if work.UnpackError != "" {
+		return merge.ErrSeriesEnded
+	}
+	if work.Pack != nil {
 		defer p.store.EvictNewestPack()
 	}
 	update := &p.mutation.Updates[0]
+	if reason, err := p.checkTarget(ctx, &model.Ref{Name: update.Name, ID: update.New}, object.ID{}); reason != "" || err != nil {
+		return cmp.Or(err, merge.ErrSeriesEnded)
+	}
 	source, err := p.store.Locate(update.New)
 	if err != nil {
 		return err
