@@ -100,11 +100,22 @@ some of which raced. Of 23,724 acknowledged pushes none was lost. That was at ab
 
 ## What remains
 
-- **Landings do not use batch packs, and miss their target of 4,000 a second.** Each merge needs the tree of the one before it. On 32 cores, 256 writers
-  landed 2,239 a second. `Prepare` took 306 µs for each: about 45 to index the pushed pack, 80 to merge, 55 to build the new pack and 85 to validate that.
-  The other 140 µs are the owner's records, replication and the batches of compactions. Moving the pushed pack out would give 11%.
-  The target needs merges that work on trees in memory, with one pack that is built and validated for the whole batch.
+- Landings do not use batch packs, because each merge needs the tree of the one before it. They form a [series](landing-series.md).
 - A landing's record takes about 130 bytes of the catalog for a day, beside over 3 KB of packs. It was left as it is. Replacing it by the overflow
   record, which needs no rows, would report every conflict behind an HTTP proxy as an unknown outcome. Its key could go into the event instead.
 - While [large pushes](../bugs/batches-behind-large-pushes.md) occupy the workers for uploads, batches have only one.
 - Sealed packs of 32 MiB are never merged, so a lookup probes one more index for every 13,000 pushes.
+
+## Why the rate falls
+
+One run of 120 s on a quiet 32-core machine, with 5,000 writers, accepted 8,153 pushes a second without a refusal. The rate was 10,480 in second 25, 8,098 in second 65 and
+6,149 in second 115. The checkpoints' verification of all live refs and packs was suspected. In a profile of the workers in the last seconds, it was below 0.4%.
+
+Lookups were 49%, and 21 points of that found the bases of deltas in other packs. Each lookup probes the packs from the oldest, most of its ids are in the newest or in none, and
+a million pushes leave about 75 sealed packs. So the cost of a push grows with the number of earlier ones. None of these remedies was built:
+
+| Option | Expected effect |
+| --- | --- |
+| Search the base of a stored delta from the newest pack | Halves the 21 points. A later copy may have a longer chain, so it needs a check of the depth |
+| Prefetch the buckets of several packs | A constant factor |
+| One index over many sealed packs, merged geometrically | Removes the growth without rewriting the packs, but is a new derived form |

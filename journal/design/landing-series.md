@@ -38,3 +38,19 @@ a bad pack. The ordinary path decides that one, and the next series follows it, 
 | Build and validate each landing's pack on a second thread | Not built. It keeps the lookups, the compactions and the 140 µs |
 | Skip the second validation | Rejected. It is what refuses a merged `.gitmodules`, and what proves that the pack is complete |
 | **One pack for a series** | Chosen |
+
+## Results
+
+`landing --clients 256 --duration 8s` ran on a quiet 32-core machine, with three nodes on 22 cores. **The target of 4,000 a second is missed.**
+
+| | Landings a second | p99, ms |
+| --- | --: | --: |
+| A pack for each landing, one earlier run | 2,239 | |
+| A series (45c55bf0b) | 2,837, 3,024, 2,784 | 190, 141, 248 |
+| And pushed packs indexed ahead on a second thread (bdffc0b28, removed again) | 2,845, 2,787, 2,972 | 135, 147, 133 |
+
+On a busy machine, `Prepare` fell to 0.61 times its cost, measured against the CPU time of a follower, and compactions to a sixth of `Prepare`. It now divides into
+indexing the pushed packs (21%), merging (22%), building the pack (14%), validating it (19%), the history (6%) and the rules for refs. Hashing is about 8%.
+
+The second thread was expected to give 10%. It gave nothing, so `Prepare` may no longer be what the time goes to: a batch of 128 takes 44 ms, of which it should be 24.
+The owner's records and the apply explain about 6 more. The rest was not measured.

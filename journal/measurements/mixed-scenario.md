@@ -89,3 +89,12 @@ of four runs met every p99 limit (pushes 37, 42 and 40 ms, the parent's 43, 42 a
   p99 above 200 ms came long after the failover. The slow forks were not examined.
 - **The p99 under overload** is mostly the queue of at least 16 operations for each of `--cpus`, so it rises on a slow machine. Of 18 runs, the six above 250 ms all served under 2,700
   operations/s. The 12 runs on 6d1048c had a goodput of 92 to 132%. The accepting goroutine was 10% of a profile, mostly in `accept4` and the last packet. A refusal now skips the poller, which had been about a fifth of that.
+
+## Pushes to the parent
+
+The parent's p99 was many times that of the sessions. Reading the limiter gave one cause. A call that exceeds half a megabyte of work stayed in the shared worker only on the
+credit of its family, which the clones of 10,000 forks have used up. It was then repeated in an exclusive worker, after a wait for that family's whole deficit: up to
+500 ms of cost at a floor of 25 ms a second. The parent's writes are serial, so its later pushes waited too. A simulation shows that wait, and a repository's own credit now admits the call.
+
+**That this was the measured tail is not shown, and the scenario was not measured again.** One attempt on a quiet machine ended after 270 s, while git was still generating the datasets.
+A small run before the change, on three overloaded vCPUs, had a p99 of 1.9 s for the parent and 0.4 s for the sessions, but the rate limit of the log dropped the parent's slowest requests.

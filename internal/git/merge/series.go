@@ -17,7 +17,7 @@ const maxSeriesCreatedBytes = 4 << 20
 var ErrSeriesEnded = errors.New("the landing cannot join the series")
 
 // Series lands one commit after another on a branch, and stores nothing between them: the tip stays
-// in memory, and all new objects go into one pack.
+// in memory, and all new objects go into one pack. See journal/design/landing-series.md.
 //
 // Invariant: each landing returns the commit that LandByMerge or Rebase would return if the earlier ones were stored.
 // It holds because the landings share no unlanded commit, original or copy. So the history of the first tip

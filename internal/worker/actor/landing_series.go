@@ -20,7 +20,7 @@ import (
 
 // Consecutive landings on one branch are merged in memory and stored as one pack. That pack is validated like a pushed
 // one, and stored only if every landing in it is accepted. A series rejects nothing: addPush decides
-// the landing at which it ends.
+// the landing at which it ends. See journal/design/landing-series.md.
 
 // minSeriesLength is the number of consecutive landings from which a series saves time.
 const minSeriesLength = 3
