@@ -65,6 +65,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A zlib decoder of our own](design/inflate.md)
 - [Checking the result of a rewrite](design/integrity-checks.md)
 - [Landing by merge](design/landing-by-merge.md)
+- [A series of landings in one pack](design/landing-series.md)
 - [Landing without retries](design/landing.md)
 - [Namespaces of millions of repositories](design/large-namespaces.md)
 - [Large pushes beside small ones](design/large-push-pacing.md)
