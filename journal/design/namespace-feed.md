@@ -48,3 +48,31 @@ with two replicas and the log in memory, 1,000 senders with one event a call rea
 (three runs, busy machine). The 25 ms delay set that rate. It omits the senders' connections and the gateway's JSON.
 
 At 30,000 pushes/s in one namespace, the limit of 256 MiB keeps about 40 s of events.
+
+## At the user's full load
+
+At 30,000 pushes/s the feed held 33 s, one reader got 18,600 events/s, and replicas kept every event decoded until their next checkpoint, five minutes later.
+
+**Invariant:** each event is in its shard's outbox, in the feed or in both, and the feed stores it once, after the earlier events of that shard.
+Checkpoints, snapshots and recoveries treat the new rows like the old ones. The search for a purged repository's events reads the feed too, and skips lifecycle events.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where partitions are stored | A shard for each, or one shard and a filter | One shard. N is then the reader's choice, released cursors and the common order remain, and a sender still makes one call. It limits a namespace to what one Raft group applies |
+| The cost of N readers | Decode and test each event, or store a header | Rows hold encoded events behind 9 bytes of type, hash and length. A reader decodes only its own |
+| Memory | A separate log file, or earlier checkpoints | 32 MiB of new rows request a checkpoint. A file would need its own snapshot and repair |
+| Several events in one entry, as in an expiry | A second number in the origin, or a counter | The index is the larger of the log index and the last one plus 1. It is stored only when it runs ahead, and trims and duplicates work as before |
+| A reader of ref updates, in a namespace that only deletes | One floor, or two | Two. With one, events that it never asked for would expire its released cursor |
+| A filter that omits everything | Nothing, or a cursor | A `progress` event, sent only to streams with a filter |
+
+### What delivery costs a push
+
+These counts follow from the intervals. With 8,192 shards, few pushes share a shard, and a trim was an entry of its own.
+
+| For each push | Before | Now |
+| --- | --- | --- |
+| Trim entries: 3 nodes at 270 pushes/s; 12 at 3,000; 1,000 at 30,000 | 0.1; 0.03; 0.01 | None while the shard has a push, creation or deletion every 10 minutes: that entry carries the trim |
+| Calls to the feed shard, with a reader, on 1,000 nodes | Up to 1, because full entries ended the delay | At most 0.13. A small call is held for 250 µs times the number of held calls, up to 250 ms |
+| Entries of the feed shard | At most 40 a second, or one for 256 KiB | The same |
+
+`bench/feed` sends the calls of 1,000 owners to a local cluster, and checks each repository's order at the readers. [Performance](../../docs/performance.md#large-namespaces) has its results.
