@@ -449,7 +449,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteNamespace
-      summary: Delete up to 1,000 repositories of a namespace
+      summary: Delete repositories of a namespace for a few seconds
       parameters:
         - { name: force, in: query, description: "Also delete the repositories that have read_only or deny_force_push.", schema: { type: boolean } }
         - { name: purge, in: query, description: "Delete without a restore window.", schema: { type: boolean } }

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/prerequisite"
+	"gitfleet/internal/support/status"
 )
 
 func TestListEachShard_reflectsEveryEarlierChange(t *testing.T) {
@@ -49,4 +50,14 @@ func TestListEachShard_reflectsEveryEarlierChange(t *testing.T) {
 		slices.Sort(actual)
 		require.Equal(t, expected[:min(len(expected), 2)], actual[:min(len(actual), 2)])
 	}
+}
+
+func TestList_failsOnceAnotherNodeLeads(t *testing.T) {
+	prerequisite.SkipIfShort(t)
+	t.Parallel()
+	first, second := startTwoReplicas(t)
+	call := &shardapi.ListCall{Shards: []model.ShardID{1}, Limit: 9}
+	requireCall(first, shardapi.List, call)
+	second.takeLeadership(first)
+	require.Equal(t, status.NotLeader, getCallCode(first, shardapi.List, call))
 }

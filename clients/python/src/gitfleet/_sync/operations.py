@@ -974,7 +974,7 @@ class Operations:
         purge: bool | Omitted = OMITTED,
         idempotency_key: str | Omitted = OMITTED,
     ) -> models.NamespaceDeletion:
-        """Delete up to 1,000 repositories of a namespace.
+        """Delete repositories of a namespace for a few seconds.
 
         Result: Repeat with a new Idempotency-Key while has_more is true.
 
