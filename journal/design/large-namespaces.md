@@ -49,3 +49,13 @@ Each shard checks a namespace token's revocation when it applies a write, so it 
 | A majority of each group's nodes stores the list, and term reports, acknowledgments and votes carry its version | Exact, and the right design. It changes Raft's messages, promotion, forced recovery and the rule for stale disks, and needs its own model check |
 
 On 1,000 nodes each leads eight shards, so the entries share one log sync. The cost shows on a few nodes with thousands of shards each.
+
+## Measurements
+
+These are single runs of three nodes on four cores of an overloaded machine, with 8,192 shards and 250,000 empty repositories.
+
+| | Before | After |
+|---|---|---|
+| Usage, ms | 264, 409 | 192 at first, then 26 to 51 |
+| Repositories that one request deletes | 1,000 | 64,904 in 5.9 s; 60,894 in 6.3 s |
+| Revocation by the admin token, s | 1.1 to 2.4 | 0.63 |

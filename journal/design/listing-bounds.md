@@ -27,3 +27,16 @@ only after the leader has applied it. No clock takes part: a follower that does 
 | The two caches above | Chosen. A shard outside the page costs the comparison of two numbers in an array, and an element of a heap |
 
 The guess that a few loads for each shard would be free was wrong: the structures of 2,700 shards share no cache line.
+
+## Measurements
+
+Three nodes with `--cpus=2` shared four cores of an overloaded machine, with 8,192 shards and 250,000 repositories. Each row is one run, without other requests.
+
+| | Repeated first page, ms | First one after a start, ms |
+|---|---|---|
+| Before | 115 to 239 | |
+| Term reports and gaps | 26 to 43 | 66 |
+| With the two caches | 12 to 56; 7 to 14 for an empty namespace | 322, 339, beside the first rounds of the leaders |
+
+The noise hides the second step's gain. The limiter's charge for a page on three nodes fell from 130 ms to 4 ms, but a page beside other requests was not measured again.
+The gateway still builds its tree from every shard, for about 1 ms, and a new prefix or label costs each shard one seek.

@@ -75,4 +75,22 @@ These counts follow from the intervals. With 8,192 shards, few pushes share a sh
 | Calls to the feed shard, with a reader, on 1,000 nodes | Up to 1, because full entries ended the delay | At most 0.13. A small call is held for 250 µs times the number of held calls, up to 250 ms |
 | Entries of the feed shard | At most 40 a second, or one for 256 KiB | The same |
 
-`bench/feed` sends the calls of 1,000 owners to a local cluster, and checks each repository's order at the readers. [Performance](../../docs/performance.md#large-namespaces) has its results.
+`bench/feed` sends the calls of 1,000 owners to a local cluster, and checks each repository's order at the readers.
+
+### What stands in the way
+
+Three nodes and the benchmark shared four cores of a machine with a load average of 25 to 130, so these single runs bound nothing but the CPU time.
+
+| Offered events/s, readers | Delivered | Lag in s: p50, p99 | Server µs for an event |
+| --- | --- | --- | --- |
+| 60,000, 1 | 42,152 | 1.3, 4.8 | 49 |
+| 60,000, 1, at the highest load | Not finished after 22 s | | |
+| 60,000, 8, with `--feed-max-bytes 128MiB` | The readers fell behind the retention, and got 400 | | |
+| 30,000, 1 | 17,468 | 5.4, 6.0 | 58 |
+| 30,000, 8 | 25,931 | 0.4, 2.2 | 50 |
+
+In the first run, applying took 22% of the nodes' samples, the gateway 14%, Pebble's compactions 12% and checkpoints 9%. Each node's memory peaked near 1 GiB.
+No run had a repeated or reordered event. At 50 µs, the feed's shard and gateway would take 1.4% of the 3.7 ms that the main job spends for each push; the senders were not measured.
+
+A quiet machine must show whether the rate is reached. The limiter is the first suspect on a busy one: it charges a gateway about 9 µs for each event as elastic work,
+which may get only 2.5% of that node's CPUs. Partitions on several gateways divide that.
