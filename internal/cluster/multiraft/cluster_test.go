@@ -124,7 +124,7 @@ func (c *testCluster) newConfig(network *transport.Network) Config {
 	if c.directories[node] == "" {
 		c.directories[node] = createLogDirectory(c.t)
 	}
-	return Config{Directory: c.directories[node], Network: network, CheckpointBytes: c.checkpointBytes, CPUCount: minLaneCPUCount,
+	return Config{Directory: c.directories[node], Network: network, CheckpointBytes: c.checkpointBytes,
 		OpenStateMachine: func(_ *Host, shard model.ShardID) (StateMachine, error) {
 			key := replicaKey{node, shard}
 			return &checksumMachine{c, key, c.loadCheckpoint(key)}, nil

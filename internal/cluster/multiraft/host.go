@@ -25,7 +25,6 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/idlepool"
 	"gitfleet/internal/support/status"
-	"gitfleet/internal/support/threads"
 	"gitfleet/internal/support/wait"
 )
 
@@ -64,8 +63,6 @@ type Config struct {
 	MinResignationTimeout time.Duration
 	// HasOldPeers, if not nil, reports whether the cluster version is below 5. It must not block.
 	HasOldPeers func() bool
-	// CPUCount decides whether the executor uses several goroutines. The default is that of the process.
-	CPUCount int
 }
 
 // Host runs the Raft groups of one node. It is safe for concurrent use.
@@ -121,14 +118,11 @@ func Open(config Config) (*Host, error) {
 	h := &Host{config: config, log: log, storedShards: replay.ListShards(),
 		environment: newEnvironment(config), syncSignal: wait.NewSignal(), releaseSignal: wait.NewSignal()}
 	_, endOffset := log.GetRange()
-	coreConfig := core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
+	h.node = core.NewNode(core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,
 		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes, BusyEntryCount: busyEntryCount,
-		HasOldPeers: config.HasOldPeers, MinResignationTicks: uint64(config.MinResignationTimeout / core.TickInterval), RunLanes: runLanes}
-	if cmp.Or(config.CPUCount, threads.GetLimit()) >= minLaneCPUCount {
-		coreConfig.LaneCount = maxLaneCount
-	}
-	h.node = core.NewNode(coreConfig)
+		HasOldPeers: config.HasOldPeers, MinResignationTicks: uint64(config.MinResignationTimeout / core.TickInterval),
+		LaneCount: maxLaneCount, RunLanes: runLanes})
 	h.executor.prepare, h.executor.flush = h.prepareTask, h.flushNode
 	h.applicationPool = idlepool.New((*application).runTasks)
 	h.ctx, h.cancel = context.WithCancel(context.Background())

@@ -12,8 +12,6 @@ const (
 	maxLaneCount = 32
 	// tasksPerGoroutine take about 0.1 ms, which outweighs the start of a goroutine.
 	tasksPerGoroutine = 32
-	// minLaneCPUCount is half of the CPUs at which requests can saturate an executor without lanes.
-	minLaneCPUCount = 6
 )
 
 // runLanes implements core.Config.RunLanes. The caller takes lanes too, so it never waits for a goroutine to be scheduled.
