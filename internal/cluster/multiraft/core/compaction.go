@@ -14,6 +14,7 @@ const (
 	// retentionFactor times Config.CheckpointBytes is the most that is kept for a follower.
 	retentionFactor = 4
 	// checkpointBatchTicks separate the batches of checkpoints that time requires. A batch shares its threads and syncs.
+	// A busy node starts each one when it is due, because a batch would delay its requests.
 	checkpointBatchTicks = 30
 )
 
@@ -68,7 +69,7 @@ func (n *Node) scheduleCheckpoints() {
 	if activeCount >= c.peakGroupCount || n.now-c.peakTick >= checkpointTicks {
 		c.peakGroupCount, c.peakTick = activeCount, n.now
 	}
-	if elapsed := n.now - c.creditTick; elapsed >= checkpointBatchTicks {
+	if elapsed := n.now - c.creditTick; elapsed >= checkpointBatchTicks || n.isBusy {
 		c.checkpointCredit, c.creditTick = min(c.checkpointCredit, checkpointTicks)+min(elapsed, 2*checkpointBatchTicks)*c.peakGroupCount, n.now
 	}
 	if oldest == nil || runningCount >= maxRunningCheckpoints {

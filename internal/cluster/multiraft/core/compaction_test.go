@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
 )
 
 func TestTruncateLog_passesAnEntryThatCannotCommit(t *testing.T) {
@@ -55,5 +57,39 @@ func TestCopyOldTails_losesNoEntryInACrashAtAnyRecord(t *testing.T) {
 			}
 			leader.restartWithDisk(leader.copyDisk())
 		}
+	}
+}
+
+// checkpointCounter is an Application that only lists the replicas whose checkpoints have started.
+type checkpointCounter struct {
+	Application
+	shard   model.ShardID
+	started *[]model.ShardID
+}
+
+func (checkpointCounter) StartApply([]CommittedEntry)    {}
+func (checkpointCounter) SetLeader(model.NodeID, uint64) {}
+func (c checkpointCounter) StartCheckpoint(Position)     { *c.started = append(*c.started, c.shard) }
+
+func TestScheduleCheckpoints_batchesThemOnlyOnANodeThatIsNotBusy(t *testing.T) {
+	const groupCount = checkpointTicks / 10
+	for busyEntryCount, expectedPeak := range []int{groupCount * checkpointBatchTicks / checkpointTicks, 1} {
+		n := startGroup(t, 1).nodes[0]
+		n.node.StopReplica(n.Replica)
+		n.node.config.BusyEntryCount = busyEntryCount
+		var started []model.ShardID
+		for shard := testShard + 1; shard <= testShard+groupCount; shard++ {
+			n.node.OpenReplica(shard, checkpointCounter{shard: shard, started: &started}, Position{}, []model.NodeID{n.id})
+		}
+		var counts []int
+		for range checkpointTicks / 2 {
+			n.node.tickEntryCount, n.node.lastEntryTick, started = 1, n.node.now, nil
+			n.node.Tick()
+			for index := 0; index < len(started); index++ { // A report can start the next one.
+				n.node.replicasByShard[started[index]].ReportCheckpoint(nil)
+			}
+			counts = append(counts, len(started))
+		}
+		require.Equal(t, expectedPeak, slices.Max(counts[len(counts)-10*checkpointBatchTicks:]), "BusyEntryCount %d", busyEntryCount)
 	}
 }
