@@ -105,7 +105,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The Python client is generated from the OpenAPI file and from its asynchronous half](design/python-client.md)
 - [A queue for writers that race on one branch](design/race-queue.md)
 - [Batching syncs and Raft messages](design/raft-batching.md)
-- [One Raft executor](design/raft-executor.md)
+- [The Raft executor and its lanes](design/raft-executor.md)
 - [Many Raft groups on one node](design/raft-groups.md)
 - [The shared Raft log](design/raft-log.md)
 - [The reconnection storm](design/reconnection-storm.md)
@@ -157,6 +157,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Where the time goes in the main job at full size](measurements/full-size-main-job.md)
 - [Growing a default cluster from three machines](measurements/growth-on-machines.md)
 - [The cost of one catalog record for each Git landing](measurements/landing-records.md)
+- [The tail of the main job below saturation](measurements/main-job-tail.md)
 - [The cost of the main job](measurements/main-job.md)
 - [The cost of many live sessions](measurements/many-sessions.md)
 - [Measurements of release 0b2bdf3](measurements/measurements-0b2bdf3.md)
