@@ -51,7 +51,7 @@ var keyedMutations = []keyedMutation{
 func TestKeyedMutations_coverTheOpenAPIFile(t *testing.T) {
 	// Each step of a backup is repeatable, and package operations tests the changes of the cluster.
 	covered := []string{"callBackupOperation", "drainNode", "setMaintenance", "removeNode", "forceRecover", "recreateShard"}
-	covered = append(covered, "searchObjects") // It changes nothing.
+	covered = append(covered, "searchObjects", "prewarmClones") // They change nothing.
 	for _, mutation := range keyedMutations {
 		covered = append(covered, mutation.operationID)
 	}

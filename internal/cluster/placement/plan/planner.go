@@ -232,7 +232,7 @@ func (p *planner) balanceReplicas() {
 	}
 	for destinations := slices.Clone(eligible); movingCount < p.maxClusterMoves; {
 		if len(receivers) >= maxBalanceReceiverCount {
-			destinations = slices.DeleteFunc(destinations, func(m *member) bool { return !receivers[m] })
+			destinations = slices.DeleteFunc(destinations, func(m *member) bool { return !receivers[m] || m.replicaCount >= lower })
 		}
 		if len(destinations) == 0 {
 			return

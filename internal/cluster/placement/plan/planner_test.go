@@ -277,3 +277,20 @@ func TestPlanMoves_fillsFewNodesAtOnceAndAddsNoMovesToWaitingOnes(t *testing.T) 
 		require.Empty(t, shard.Joining)
 	}
 }
+
+func TestPlanMoves_overfillsNoReceiverWhoseMovesOverlap(t *testing.T) {
+	m := updateNodes(NewMap("test", createNodes(0, 3, 3), 2048), createNodes(3, 300, 3)...)
+	for round := range 40 {
+		m = m.Apply(m.NewUpdate(nil, PlanMoves(m, testMaxMoves, nil)))
+		var completed []Shard
+		for _, shard := range m.Shards {
+			if shard.IsMoving() && (int(shard.ID)+round)%2 == 0 {
+				completed = append(completed, shard.CompleteMove())
+			}
+		}
+		m = m.Apply(m.NewUpdate(nil, completed))
+	}
+	counts := slices.Sorted(slices.Values(summarizeMap(m).replicaCounts))
+	require.LessOrEqual(t, counts[len(counts)-4], 3*2049/303+2)
+	require.Positive(t, counts[len(counts)-3-2*maxBalanceReceiverCount])
+}
