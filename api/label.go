@@ -45,6 +45,12 @@ func ValidateLabel(key, value string) error {
 	return validateText(fmt.Sprintf("the value of label %q", key), value, MaxLabelValueBytes)
 }
 
+// LabelRequest is the body of PUT /v1/repos/{namespace}/{name}/labels/{key}.
+type LabelRequest struct {
+	// Value is required, and may be empty.
+	Value *string `json:"value"`
+}
+
 // ParseLabel splits and validates text of the form KEY=VALUE.
 func ParseLabel(text string) (key, value string, err error) {
 	key, value, found := strings.Cut(text, "=")

@@ -75,6 +75,32 @@ paths:
         "204":
           description: The name is free. Forks are not affected.
         default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/labels/{key}:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+      - { name: key, in: path, required: true, description: "The key of the label.", schema: { type: string } }
+    put:
+      operationId: setLabel
+      summary: Set one label and keep the others
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/LabelRequest" } } }
+      responses:
+        "200":
+          description: The repository.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteLabel
+      summary: Remove one label and keep the others
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      responses:
+        "204": { description: The repository does not have the label. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/repos/{namespace}/{name}/restore:
     parameters:
       - { $ref: "#/components/parameters/Namespace" }
@@ -235,6 +261,7 @@ paths:
       summary: List commits in the order of git log
       parameters:
         - { $ref: "#/components/parameters/Revision" }
+        - { name: base, in: query, description: "Omit this revision and its ancestors, as in git log BASE..REF.", schema: { type: string } }
         - { name: first_parent, in: query, description: "Follow only first parents.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/Cursor" }
         - { $ref: "#/components/parameters/Limit" }
@@ -298,10 +325,20 @@ paths:
         - { $ref: "#/components/parameters/Revision" }
         - { $ref: "#/components/parameters/Path" }
         - { name: lfs, in: query, description: "Returns the content of each Git LFS object instead of its pointer. A missing object gets 404.", schema: { type: boolean } }
+        - { name: Range, in: header, description: "One range of bytes, such as bytes=0-1023.", schema: { type: string } }
+        - { name: If-Range, in: header, description: "An ETag. If the file has another one, Range is ignored.", schema: { type: string } }
+        - { name: If-None-Match, in: header, description: "The ETags of the copies that the caller has.", schema: { type: string } }
       responses:
         "200":
           description: The content, or the target of a symbolic link.
+          headers:
+            ETag: { description: "The quoted id of the blob, with the suffix -lfs for the content of an LFS object.", schema: { type: string } }
           content: { text/plain: {}, application/octet-stream: {} }
+        "206":
+          description: The bytes that Range selects.
+          content: { application/octet-stream: {} }
+        "304": { description: If-None-Match has the ETag of the file. }
+        "416": { $ref: "#/components/responses/Error" }
         default: { $ref: "#/components/responses/Error" }
   /v1/repos/{namespace}/{name}/compare:
     parameters:
@@ -313,6 +350,8 @@ paths:
       parameters:
         - { name: base, in: query, description: "The old revision. By default, the fork point.", schema: { type: string } }
         - { name: head, in: query, description: "The new revision. By default, the default branch.", schema: { type: string } }
+        - { $ref: "#/components/parameters/ComparedPath" }
+        - { $ref: "#/components/parameters/MergeBase" }
         - { $ref: "#/components/parameters/Cursor" }
         - { $ref: "#/components/parameters/Limit" }
       responses:
@@ -330,6 +369,8 @@ paths:
       parameters:
         - { name: base, in: query, description: "The old revision. By default, the fork point.", schema: { type: string } }
         - { name: head, in: query, description: "The new revision. By default, the default branch.", schema: { type: string } }
+        - { $ref: "#/components/parameters/ComparedPath" }
+        - { $ref: "#/components/parameters/MergeBase" }
       responses:
         "200":
           description: A streamed patch for git apply, with renames and binary files.
@@ -646,6 +687,8 @@ components:
     Node: { name: node, in: path, required: true, description: "The name of a node.", schema: { type: string } }
     Revision: { name: ref, in: query, description: "A branch, tag, full ref name or commit id. By default, the default branch.", schema: { type: string } }
     Path: { name: path, in: query, description: "A path from the root of the repository.", schema: { type: string } }
+    ComparedPath: { name: path, in: query, description: "Compare only this file or directory. It has no wildcards.", schema: { type: string } }
+    MergeBase: { name: merge_base, in: query, description: "Start at the merge base of base and head, as in git diff BASE...HEAD.", schema: { type: boolean } }
     Cursor: { name: cursor, in: query, description: "The next_cursor of the previous page.", schema: { type: string } }
     Limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
     IdempotencyKey:
@@ -850,6 +893,12 @@ components:
         holder_repos: { type: array, items: { $ref: "#/components/schemas/RepositoryReference" }, description: "The repositories behind those names. Absent if there are none." }
         unsearched: { type: array, items: { type: string }, description: "The names of the repositories that could not be searched, and so may have one." }
         next_cursor: { type: string, nullable: true }
+    LabelRequest:
+      type: object
+      additionalProperties: false
+      required: [value]
+      properties:
+        value: { type: string, description: "Up to 256 bytes without control characters. It may be empty." }
     RestoreRequest:
       type: object
       additionalProperties: false

@@ -134,6 +134,8 @@ type request struct {
 	// isCreation makes 201 the only success. A 200 is the listing at the same path, which a proxy
 	// returns if it follows a redirect with GET.
 	isCreation bool
+	// byteRange is the header Range. Unless it is empty, 206 is the only success.
+	byteRange string
 }
 
 // sendOnce makes one attempt. Any response but a node's success is returned as an *Error.
@@ -154,6 +156,9 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, r *request) (*htt
 	httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
 	if c.repositoryID != "" {
 		httpRequest.Header.Set(api.RepositoryIDHeader, c.repositoryID)
+	}
+	if r.byteRange != "" {
+		httpRequest.Header.Set("Range", r.byteRange)
 	}
 	if r.body != nil {
 		httpRequest.Header.Set("Content-Type", cmp.Or(r.bodyType, jsonType))
@@ -197,9 +202,13 @@ func (c *Client) exchangeJSON(ctx context.Context, r *request, output any) error
 }
 
 // openStream retries until a response begins. The caller closes it.
-func (c *Client) openStream(ctx context.Context, path string, query url.Values, mediaTypes ...string) (body io.ReadCloser, err error) {
+func (c *Client) openStream(ctx context.Context, path string, query url.Values, mediaTypes ...string) (io.ReadCloser, error) {
+	return c.openResponse(ctx, &request{method: http.MethodGet, path: path, query: query, mediaTypes: mediaTypes})
+}
+
+func (c *Client) openResponse(ctx context.Context, r *request) (body io.ReadCloser, err error) {
 	err = c.retryAttempts(ctx, false, func(baseURL string) error {
-		response, err := c.sendOnce(ctx, baseURL, &request{method: http.MethodGet, path: path, query: query, mediaTypes: mediaTypes})
+		response, err := c.sendOnce(ctx, baseURL, r)
 		if err == nil {
 			body = response.Body
 		}

@@ -3,8 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"net/url"
 	"strconv"
 
@@ -22,7 +24,12 @@ func (c *Client) ListRefs(ctx context.Context, name, prefix string) iter.Seq2[ap
 
 // ListCommits yields revision and its ancestors in the order of `git log`.
 func (c *Client) ListCommits(ctx context.Context, name, revision string) iter.Seq2[api.Commit, error] {
-	return iteratePages(ctx, c, buildRepositoryPath(name)+"/commits", buildQuery("ref", revision),
+	return c.ListCommitRange(ctx, name, "", revision)
+}
+
+// ListCommitRange is ListCommits without base and its ancestors, like `git log BASE..REVISION`. The empty base omits nothing.
+func (c *Client) ListCommitRange(ctx context.Context, name, base, revision string) iter.Seq2[api.Commit, error] {
+	return iteratePages(ctx, c, buildRepositoryPath(name)+"/commits", buildQuery("ref", revision, "base", base),
 		func(page *api.CommitList) ([]api.Commit, api.NullString) { return page.Commits, page.NextCursor })
 }
 
@@ -54,7 +61,29 @@ func (c *Client) listEntries(ctx context.Context, name string, query url.Values)
 
 // ListChangedFiles yields the files that differ between two revisions, in path order. The empty base is the fork point.
 func (c *Client) ListChangedFiles(ctx context.Context, name, base, head string) iter.Seq2[api.ChangedFile, error] {
-	return iteratePages(ctx, c, buildRepositoryPath(name)+"/compare", buildQuery("base", base, "head", head),
+	return c.ListSelectedChanges(ctx, name, DiffQuery{Base: base, Head: head})
+}
+
+// DiffQuery selects the differences from Base to Head. The empty Base is the fork point.
+type DiffQuery struct {
+	Base, Head string
+	// Path, unless it is empty, selects one file or directory. It has no wildcards.
+	Path string
+	// UsesMergeBase replaces Base with the merge base, like `git diff BASE...HEAD`.
+	UsesMergeBase bool
+}
+
+func (q DiffQuery) buildQuery() url.Values {
+	query := buildQuery("base", q.Base, "head", q.Head, "path", q.Path)
+	if q.UsesMergeBase {
+		query.Set("merge_base", "true")
+	}
+	return query
+}
+
+// ListSelectedChanges is ListChangedFiles for a DiffQuery.
+func (c *Client) ListSelectedChanges(ctx context.Context, name string, query DiffQuery) iter.Seq2[api.ChangedFile, error] {
+	return iteratePages(ctx, c, buildRepositoryPath(name)+"/compare", query.buildQuery(),
 		func(page *api.Comparison) ([]api.ChangedFile, api.NullString) { return page.Files, page.NextCursor })
 }
 
@@ -63,9 +92,26 @@ func (c *Client) OpenFile(ctx context.Context, name, revision, path string) (io.
 	return c.openStream(ctx, buildRepositoryPath(name)+"/raw", buildQuery("ref", revision, "path", path), "text/plain", "application/octet-stream")
 }
 
+// OpenFileRange is OpenFile for at most length bytes from offset, which must be within the file.
+func (c *Client) OpenFileRange(ctx context.Context, name, revision, path string, offset, length int64) (io.ReadCloser, error) {
+	if offset < 0 || length <= 0 {
+		return nil, &Error{Code: CodeInvalid, Message: fmt.Sprintf("offset is %d and length is %d: expected at least 0 and 1", offset, length)}
+	}
+	const maxFileBytes = 1 << 60
+	return c.openResponse(ctx, &request{
+		method: http.MethodGet, path: buildRepositoryPath(name) + "/raw", query: buildQuery("ref", revision, "path", path),
+		byteRange: fmt.Sprintf("bytes=%d-%d", offset, offset+min(length, maxFileBytes)-1),
+	})
+}
+
 // OpenArchive streams the directory at path as tar.gz. The caller closes it. A truncated stream is a read error.
 func (c *Client) OpenArchive(ctx context.Context, name, revision, path string) (io.ReadCloser, error) {
-	body, err := c.openStream(ctx, buildRepositoryPath(name)+"/archive", buildQuery("ref", revision, "path", path), "application/gzip")
+	return c.OpenPrefixedArchive(ctx, name, revision, path, "")
+}
+
+// OpenPrefixedArchive is OpenArchive with prefix before each path, like `git archive --prefix`.
+func (c *Client) OpenPrefixedArchive(ctx context.Context, name, revision, path, prefix string) (io.ReadCloser, error) {
+	body, err := c.openStream(ctx, buildRepositoryPath(name)+"/archive", buildQuery("ref", revision, "path", path, "prefix", prefix), "application/gzip")
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +120,12 @@ func (c *Client) OpenArchive(ctx context.Context, name, revision, path string) (
 
 // OpenDiff streams the patch from base to head. The empty base is the fork point. The caller closes it.
 func (c *Client) OpenDiff(ctx context.Context, name, base, head string) (io.ReadCloser, error) {
-	return c.openStream(ctx, buildRepositoryPath(name)+"/diff", buildQuery("base", base, "head", head), "text/plain")
+	return c.OpenSelectedDiff(ctx, name, DiffQuery{Base: base, Head: head})
+}
+
+// OpenSelectedDiff is OpenDiff for a DiffQuery.
+func (c *Client) OpenSelectedDiff(ctx context.Context, name string, query DiffQuery) (io.ReadCloser, error) {
+	return c.openStream(ctx, buildRepositoryPath(name)+"/diff", query.buildQuery(), "text/plain")
 }
 
 // SearchQuery selects the lines that contain Text, in the text files of Revision at or below Path.

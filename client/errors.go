@@ -78,6 +78,9 @@ func checkResponse(response *http.Response, r *request) error {
 	if len(r.mediaTypes) > 0 {
 		isExpected = (response.StatusCode == http.StatusOK && !r.isCreation || response.StatusCode == http.StatusCreated) && slices.Contains(r.mediaTypes, mediaType)
 	}
+	if r.byteRange != "" {
+		isExpected = response.StatusCode == http.StatusPartialContent
+	}
 	requestID := response.Header.Get(api.RequestIDHeader)
 	if isExpected && requestID != "" {
 		return nil

@@ -188,6 +188,9 @@ def format_methods(models: Models, path: str, method: str, operation: Schema, pa
         options.append("idempotency_key=choose_idempotency_key(idempotency_key)")
     elif method != "get" and operation_id not in READ_ONLY_OPERATIONS:
         raise ValueError(f"{operation_id} takes no Idempotency-Key and is not in READ_ONLY_OPERATIONS")
+    if any(item["name"] == "Range" for item in parameters):
+        keywords.append("byte_range: range | Omitted = OMITTED")
+        options.append("byte_range=byte_range")
     if operation_id in SLOW_OPERATIONS:
         options.append("is_slow=True")
     positionals = [item.format_declaration() for item in arguments if item.location == "path"]

@@ -28,7 +28,7 @@ func newRepoCommand() *cobra.Command {
 		newRepoCreateCommand(), newRepoForkCommand(), newRepoListCommand(), newRepoShowCommand(),
 		newRepoUpdateCommand(), newRepoDeleteCommand(), newRepoRestoreCommand(), newRepoUsageCommand(), newRepoImportCommand(),
 		newRepoGCCommand(), newRepoEventsCommand(), newRepoPrewarmCommand(), newRepoFindObjectsCommand(),
-		newRepoForksCommand(), newRepoMergeCommand(), newRepoDiffCommand(), newRepoFilesCommand(), newRepoSearchCommand())
+		newRepoForksCommand(), newRepoMergeCommand(), newRepoDiffCommand(), newRepoLogCommand(), newRepoLabelCommand(), newRepoUnlabelCommand(), newRepoFilesCommand(), newRepoSearchCommand())
 }
 
 func newRepoCreateCommand() *cobra.Command {

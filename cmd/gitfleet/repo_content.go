@@ -7,6 +7,8 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -91,13 +93,13 @@ func newRepoMergeCommand() *cobra.Command {
 }
 
 func newRepoDiffCommand() *cobra.Command {
-	var base, head string
+	var query client.DiffQuery
 	var printsCounts bool
 	command := newRepositoryCommand("diff NAMESPACE/NAME", "Print the patch between two commits", func(s *session, name string, _ []string) error {
 		if printsCounts || s.printsJSON {
-			return printLines(s, s.client.ListChangedFiles(s.ctx, name, base, head), formatChangedFile)
+			return printLines(s, s.client.ListSelectedChanges(s.ctx, name, query), formatChangedFile)
 		}
-		patch, err := s.client.OpenDiff(s.ctx, name, base, head)
+		patch, err := s.client.OpenSelectedDiff(s.ctx, name, query)
 		if err != nil {
 			return err
 		}
@@ -106,10 +108,33 @@ func newRepoDiffCommand() *cobra.Command {
 		return err
 	})
 	flags := command.Flags()
-	flags.StringVar(&base, "base", "", "the old revision (default: the fork point)")
-	flags.StringVar(&head, "head", "", revisionHelp)
+	flags.StringVar(&query.Base, "base", "", "the old revision (default: the fork point)")
+	flags.StringVar(&query.Head, "head", "", revisionHelp)
+	flags.StringVar(&query.Path, "path", "", "compare only this file or directory")
+	flags.BoolVar(&query.UsesMergeBase, "merge-base", false, "start at the merge base of --base and --head, as git diff BASE...HEAD does")
 	flags.BoolVar(&printsCounts, "stat", false, "print the added and deleted lines of each file instead, as --json does")
 	return command
+}
+
+func newRepoLogCommand() *cobra.Command {
+	var base, head string
+	command := newRepositoryCommand("log NAMESPACE/NAME", "List commits, newest first", func(s *session, name string, _ []string) error {
+		return printLines(s, s.client.ListCommitRange(s.ctx, name, base, head), func(commit api.Commit) string {
+			subject, _, _ := strings.Cut(commit.Message, "\n")
+			return commit.ID + " " + strings.Map(replaceControlCharacter, subject)
+		})
+	})
+	command.Flags().StringVar(&base, "base", "", "omit this revision and its ancestors, as git log BASE..HEAD does")
+	command.Flags().StringVar(&head, "head", "", revisionHelp)
+	return command
+}
+
+// replaceControlCharacter keeps an agent's text from sending escape sequences to the terminal.
+func replaceControlCharacter(character rune) rune {
+	if unicode.IsControl(character) {
+		return unicode.ReplacementChar
+	}
+	return character
 }
 
 func formatChangedFile(file api.ChangedFile) string {

@@ -22,6 +22,7 @@ type importOptions struct {
 	allowsLFSPointers bool
 	admittedObjects   []string
 	isForced, prunes  bool
+	cacheDirectory    string
 	// inheritsDefaultBranch is set if DefaultBranch is that of existing, and not the value of the flag.
 	inheritsDefaultBranch bool
 	// existing is the repository to refresh, or nil.
@@ -66,26 +67,12 @@ func newRepoImportCommand() *cobra.Command {
 	flags.Var((*ttlSeconds)(&options.TTLSeconds), "ttl", ttlHelp)
 	flags.StringVar(&options.DefaultBranch, "default-branch", "", "the branch that a clone checks out (default: HEAD of SOURCE)")
 	flags.Var((*labelMap)(&options.Labels), "label", labelHelp)
+	flags.StringVar(&options.cacheDirectory, "cache-dir", "", "keep a mirror of a SOURCE URL in this directory, so that a refresh downloads only what is new")
 	flags.BoolVar(&options.isForced, "force", false, "in a refresh, also overwrite the branches and tags that differ from SOURCE")
 	flags.BoolVar(&options.prunes, "prune", false, "in a refresh, delete the branches, tags and notes that SOURCE lacks")
 	flags.BoolVar(&options.allowsLFSPointers, "allow-lfs-pointers", false, "import Git LFS pointer files without their content")
 	flags.StringSliceVar(&options.admittedObjects, protocol.AdmitObjectsOption, nil, "ids of objects to store although they fail a check, as a refused import lists them")
 	return command
-}
-
-func (s *session) importURL(source string, options importOptions) (*api.Repository, error) {
-	directory, err := os.MkdirTemp("", "gitfleet-import-")
-	if err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(directory)
-	clone := s.newGitCommand(".", nil, "-c", "clone.defaultRemoteName=origin", // Git 2.31 refuses --origin with --bare.
-		"clone", "--bare", "--config=remote.origin.fetch=+refs/notes/*:refs/notes/*", "--", source, directory)
-	if err := clone.Run(); err != nil {
-		return nil, fmt.Errorf("git clone: %w", err)
-	}
-	s.cloneDirectory = directory
-	return s.importDirectory(directory, options)
 }
 
 // importDirectory creates the repository and pushes to it. A failed import deletes it, unless it has a ref.

@@ -2,36 +2,48 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
 	"mime"
 	"net/http"
 	"path"
 	"strconv"
+	"strings"
 
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // binaryProbeBytes is how much of a file Git searches for a NUL byte to call it binary.
 const binaryProbeBytes = 8000
+
+// version5Parameters lists, by content handler, the parameters that an owner of cluster version 4 would ignore.
+var version5Parameters = map[string][]string{"/archive": {"prefix"}, "/log": {"base"}, "/diff": {"path", "merge_base"}, "/compare": {"path", "merge_base"}}
 
 // openContent passes the call's query to the content handler at handlerPath in the repository's actor.
 func (s *Server) openContent(c *call, handlerPath string) (*http.Response, error) {
 	if err := s.checkLFSParameter(c); err != nil {
 		return nil, err
 	}
+	for _, name := range version5Parameters[handlerPath] {
+		if c.query.Get(name) != "" && s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
+			return nil, status.Errorf(status.Unavailable, "%s requires cluster version 5; finish upgrading every node", name)
+		}
+	}
 	stopPolling := httpserver.CancelOnDisconnect(c.writer)
 	defer stopPolling()
 	return s.backend.RequestContent(c.ctx, c.Target, handlerPath+"?"+c.query.Encode(), nil)
 }
 
-// relayResponse sends and closes body. describe sets the header fields that depend on its first
+// relayResponse sends and closes the body of response. describe sets the header fields that depend on its first
 // bytes, and returns the content type.
-func (c *call) relayResponse(body io.ReadCloser, describe func(start []byte) string) error {
-	err := c.Reservation.RelayResponse(c.ctx, c.writer, body, func(start []byte) { c.beginResponse(http.StatusOK, describe(start)) })
+func (c *call) relayResponse(response *http.Response, describe func(start []byte) string) error {
+	statusCode, _ := strconv.Atoi(response.Header.Get(actorapi.StatusHeader)) // Without the header, it is 0.
+	err := c.Reservation.RelayResponse(c.ctx, c.writer, response.Body, func(start []byte) { c.beginResponse(cmp.Or(statusCode, http.StatusOK), describe(start)) })
 	if err != nil && !c.hasBegun && status.GetCode(err) != status.Overloaded {
 		return newInterruptedError(err)
 	}
@@ -44,7 +56,7 @@ func (s *Server) relayJSON(handlerPath string) func(*call) error {
 		if err != nil {
 			return err
 		}
-		return c.relayResponse(response.Body, func([]byte) string { return jsonType })
+		return c.relayResponse(response, func([]byte) string { return jsonType })
 	}
 }
 
@@ -55,16 +67,36 @@ func (s *Server) getCommit(c *call) error {
 
 // getRawFile never sends a type that a browser would render or execute.
 func (s *Server) getRawFile(c *call) error {
+	// An owner of cluster version 4 ignores these and sends the whole file, which HTTP allows.
+	for _, name := range [...]string{"Range", "If-Range", "If-None-Match"} {
+		if values := c.request.Header.Values(name); len(values) > 0 {
+			c.query.Set(name, strings.Join(values, ","))
+		}
+	}
 	response, err := s.openContent(c, "/raw")
 	if err != nil {
 		return err
 	}
-	return c.relayResponse(response.Body, func(start []byte) string {
-		if response.ContentLength >= 0 {
-			c.writer.Header().Set("Content-Length", strconv.FormatInt(response.ContentLength, 10))
+	if response.Header.Get(actorapi.StatusHeader) == strconv.Itoa(http.StatusRequestedRangeNotSatisfiable) {
+		response.Body.Close()
+		c.writer.Header().Set("Content-Range", response.Header.Get("Content-Range"))
+		err := status.Errorf(status.Invalid, "Range %.80q selects no byte of the file: the header Content-Range has its size", c.query.Get("Range"))
+		return c.sendJSON(http.StatusRequestedRangeNotSatisfiable, newErrorResponse(err))
+	}
+	return c.relayResponse(response, func(start []byte) string {
+		header := c.writer.Header()
+		for _, name := range [...]string{"Content-Length", "Content-Range", "ETag"} {
+			if value := response.Header.Get(name); value != "" {
+				header.Set(name, value)
+			}
 		}
-		c.writer.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
-		if bytes.IndexByte(start[:min(len(start), binaryProbeBytes)], 0) >= 0 {
+		header.Set("Accept-Ranges", "bytes")
+		header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+		if response.Header.Get(actorapi.StatusHeader) == strconv.Itoa(http.StatusNotModified) {
+			header.Del("Content-Length") // It would describe the file.
+			return ""
+		}
+		if header.Get("Content-Range") != "" || bytes.IndexByte(start[:min(len(start), binaryProbeBytes)], 0) >= 0 {
 			return "application/octet-stream"
 		}
 		return plainTextType
@@ -72,15 +104,11 @@ func (s *Server) getRawFile(c *call) error {
 }
 
 func (s *Server) getArchive(c *call) error {
-	if c.query.Get("prefix") != "" && s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		// An owner of cluster version 4 would ignore the parameter.
-		return status.Errorf(status.Unavailable, "prefix requires cluster version 5; finish upgrading every node")
-	}
 	response, err := s.openContent(c, "/archive")
 	if err != nil {
 		return err
 	}
-	return c.relayResponse(response.Body, func([]byte) string {
+	return c.relayResponse(response, func([]byte) string {
 		disposition := mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(c.Subject) + ".tar.gz"})
 		c.writer.Header().Set("Content-Disposition", disposition)
 		return "application/gzip"
@@ -129,5 +157,5 @@ func (s *Server) getDiff(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.relayResponse(response.Body, func([]byte) string { return plainTextType })
+	return c.relayResponse(response, func([]byte) string { return plainTextType })
 }

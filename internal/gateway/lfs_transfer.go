@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/gitservice"
@@ -15,6 +14,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/proxy/tunnel"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/httprange"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -59,7 +59,7 @@ func (s *Server) downloadLFSObject(c *call) error {
 		return err
 	}
 	header, statusCode := c.writer.Header(), http.StatusOK
-	start, end, isPartial := parseRange(c.request.Header.Get("Range"), content.Size)
+	start, end, isPartial := httprange.ParseHeader(c.request.Header.Get("Range"), content.Size)
 	if isPartial && start >= end {
 		header.Set("Content-Range", fmt.Sprint("bytes */", content.Size))
 		return c.sendEmpty(http.StatusRequestedRangeNotSatisfiable, nil)
@@ -86,25 +86,6 @@ func (s *Server) downloadLFSObject(c *call) error {
 		isCached, err := exchange.OfferPack(sha256.Sum256(append([]byte("lfs"), oid[:]...)), content.Size)
 		return !isCached, err
 	})
-}
-
-// parseRange returns the bytes [start, end) that a Range header selects of size bytes. As RFC 9110 allows,
-// it selects all for a malformed header or several ranges.
-func parseRange(header string, size int64) (start, end int64, isPartial bool) {
-	text, hasUnit := strings.CutPrefix(header, "bytes=")
-	firstText, lastText, hasDash := strings.Cut(text, "-")
-	first, firstErr := strconv.ParseUint(firstText, 10, 62)
-	last, lastErr := strconv.ParseUint(lastText, 10, 62)
-	switch {
-	case !hasUnit || !hasDash:
-	case firstText == "" && lastErr == nil:
-		return max(size-int64(last), 0), size, true
-	case firstErr == nil && lastText == "":
-		return int64(first), size, true
-	case firstErr == nil && lastErr == nil && first <= last:
-		return int64(first), min(int64(last)+1, size), true
-	}
-	return 0, size, false
 }
 
 // copyLFSObjects precedes a merge that copies the commits of source after common. It gives the repository of record the

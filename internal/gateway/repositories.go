@@ -26,6 +26,9 @@ func (s *Server) getRepository(c *call) error {
 }
 
 func (s *Server) updateRepository(c *call) error {
+	if len(c.request.Header.Values("If-Match")) > 0 {
+		return status.Errorf(status.Invalid, "PATCH does not evaluate the header If-Match: to change one label and keep the others, use PUT or DELETE on labels/{key}")
+	}
 	var input api.UpdateRequest
 	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
 		return err

@@ -21,7 +21,7 @@ import (
 // value, or are refused by the handler.
 var blankableFields = strings.Fields(`
 	author changes content content_base64 create_branch delete email expected_id expected_parent keep_tags label
-	labels land message mode name orphan path path_base64 push_repos read_namespaces read_repos source_ref time token_label
+	labels land message mode name orphan path path_base64 push_repos read_namespaces read_repos source_ref time token_label value
 `)
 
 // blankableParameters lists the query parameters whose empty value means the start, the root or no prefix.

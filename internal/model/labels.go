@@ -26,3 +26,12 @@ func (l Labels) ConvertToMap() map[string]string {
 	}
 	return values
 }
+
+// ApplyChange returns the labels after change, and does not modify l.
+func (l Labels) ApplyChange(change *LabelChange) Labels {
+	values := l.ConvertToMap()
+	if values[change.Key] = change.Value; change.IsDeletion {
+		delete(values, change.Key)
+	}
+	return NewLabels(values)
+}

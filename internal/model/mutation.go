@@ -34,6 +34,15 @@ type RepoSettings struct {
 	MaxBytes      *int64       `msg:"m,omitempty"`
 	Landing       *LandingMode `msg:"LM,omitempty"`
 	LFSMode       *LFSMode     `msg:"LF,omitempty"`
+	// Label excludes Labels. It is set from cluster version 5.
+	Label *LabelChange `msg:"LC,omitempty"`
+}
+
+// LabelChange sets or removes one label.
+type LabelChange struct {
+	Key        string `msg:"k"`
+	Value      string `msg:"v,omitempty"`
+	IsDeletion bool   `msg:"d,omitempty"`
 }
 
 // GetTTLSeconds returns 0 if TTLSeconds is nil.

@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/support/budget"
 	"gitfleet/internal/worker/actor"
 	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/content"
 )
 
 // RunIfRequested runs a worker and exits if a Pool started this process. A test binary
@@ -60,6 +61,7 @@ func Run() error {
 		calls.AdmitCostlyCall = func(account *budget.Account) error { return requestCostlyCall(node, account) }
 	}
 	host := actor.NewHost(actor.Config{
+		WriteArchive:      content.WriteCachedArchive,
 		DataDirectory:     config.DataDirectory,
 		SpillDirectory:    config.SpillDirectory,
 		ExtentDirectories: config.ExtentDirectories,

@@ -65,6 +65,8 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"PATCH", path, api.UpdateRequest{TTLSeconds: new(int64(3600))}, purgers, 200},
 		{"PATCH", path, api.UpdateRequest{DefaultBranch: new("main")}, purgers, 200},
 		{"PATCH", path, api.UpdateRequest{Labels: api.Labels{"a": "b"}}, managers, 200},
+		{"PUT", path + "/labels/grade", api.LabelRequest{Value: new("1")}, managers, 200},
+		{"DELETE", path + "/labels/grade", nil, managers, 204},
 		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "/fork"}, forkers, 201},
 		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "-other/fork"}, otherForkers, 201},
 		{"GET", path + "/placement", nil, readers, 200},

@@ -51,6 +51,8 @@ type TreeComparison struct {
 	OpenTree func(object.ID) (object.TreeIterator, error)
 	// AfterPath skips the paths up to it, without reading the directories before it.
 	AfterPath string
+	// OnlyPath, unless it is empty, selects one file or the files beneath one directory. A final slash excludes a file.
+	OnlyPath string
 	// Visit receives each change. An error ends the comparison.
 	Visit func(Change) error
 }
@@ -89,6 +91,9 @@ func (c *TreeComparison) CompareTrees(directory string, oldID, newID object.ID) 
 // CompareNodes is CompareTrees for different nodes at path. A file and a directory sort differently, so
 // they are never paired.
 func (c *TreeComparison) CompareNodes(path string, oldNode, newNode Node) error {
+	if c.OnlyPath != "" && !c.isSelected(path, oldNode, newNode) {
+		return nil
+	}
 	if oldNode.IsTree() || newNode.IsTree() {
 		directory := path + "/"
 		if directory < c.AfterPath && !strings.HasPrefix(c.AfterPath, directory) {
@@ -100,4 +105,16 @@ func (c *TreeComparison) CompareNodes(path string, oldNode, newNode Node) error 
 		return nil
 	}
 	return c.Visit(Change{Path: path, Old: oldNode, New: newNode})
+}
+
+// isSelected reports whether the nodes at path match OnlyPath, or are directories that lead to it.
+func (c *TreeComparison) isSelected(path string, oldNode, newNode Node) bool {
+	directory := strings.TrimSuffix(c.OnlyPath, "/") + "/"
+	switch {
+	case path == c.OnlyPath || strings.HasPrefix(path, directory):
+		return true
+	case oldNode.IsTree() || newNode.IsTree():
+		return strings.HasPrefix(directory, path+"/")
+	}
+	return path+"/" == directory && (oldNode.Mode == object.ModeSubmodule || newNode.Mode == object.ModeSubmodule)
 }

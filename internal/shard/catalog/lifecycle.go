@@ -70,12 +70,21 @@ func (c *Catalog) createRepository(command *Command) Outcome {
 // maxForkBranches bounds model.RepoState.ForkBranches.
 const maxForkBranches = 16
 
+// maxLabelCount is api.MaxLabelCount. It decides the outcome of log entries, so a change needs a cluster version.
+const maxLabelCount = 16
+
 func (c *Catalog) updateRepository(command *Command) Outcome {
 	current, err := c.GetLiveRepository(command.Update.Repo)
 	if err != nil {
 		return Outcome{Err: err}
 	}
 	repository, settings := *current, command.Update.Settings
+	if settings.Label != nil {
+		settings.Labels = new(current.Labels.ApplyChange(settings.Label))
+		if len(*settings.Labels) > maxLabelCount {
+			return Outcome{Err: status.Errorf(status.Invalid, "label %q would exceed the limit of %d labels: delete another one first", settings.Label.Key, maxLabelCount)}
+		}
+	}
 	if settings.TTLSeconds != nil {
 		key := makeRepoKey(repositoryTable, repository.State.ID)
 		c.cancelExpiry(repository.ExpiresAt, key)

@@ -30,6 +30,7 @@ const (
 	// key, so workers of different versions never use each other's results.
 	reachableSetVersion = 1
 	changeTableVersion  = 128
+	archiveVersion      = 192
 	derivedCloneVersion = 6
 )
 
@@ -58,15 +59,23 @@ func newDerivedCache() *derivedCache {
 }
 
 // deriveSpec is the content of actorapi.DeriveRequest.Spec. It asks for the result of Clone, for the
-// change table of ChangeTablePack or, if both are nil, for the revwalk.Set of the objects reachable from Root
-// and FurtherRoots. No result depends on a restriction, so forks at any commit share them.
+// change table of ChangeTablePack, for the Archive of the tree Root or, if all are nil, for the revwalk.Set of the objects
+// reachable from Root and FurtherRoots. No result depends on a restriction, so forks at any commit share them.
 type deriveSpec struct {
 	Format          object.Format
 	Lineage         model.Lineage
 	Clone           *uploadpack.DerivedPackKey
 	ChangeTablePack *int
+	Archive         *ArchiveOptions `msg:",omitempty"`
 	Root            object.ID
 	FurtherRoots    []object.ID `msg:",omitempty"`
+}
+
+// ArchiveOptions is what, besides the tree, determines the bytes of an archive.
+type ArchiveOptions struct {
+	Prefix string
+	// ModifiedAt is the time of every file, in Unix seconds.
+	ModifiedAt int64
 }
 
 // computeKey names the result by the packs that it depends on, and not by the lineage,
@@ -79,6 +88,11 @@ func (s *deriveSpec) computeKey(store *odb.Store) (key [16]byte, err error) {
 		identity, err = s.Clone.MarshalMsg([]byte{derivedCloneVersion})
 	case s.ChangeTablePack != nil:
 		identity, packCount = []byte{changeTableVersion}, *s.ChangeTablePack+1
+	case s.Archive != nil:
+		var root odb.Location
+		root, err = store.Locate(s.Root)
+		identity, _ = s.Archive.MarshalMsg(append([]byte{archiveVersion}, s.Root[:]...)) // It never fails.
+		packCount = root.Pack + 1
 	default:
 		var root odb.Location // An LFS object may be in a later pack than its pointer.
 		root, err = store.Locate(s.Root)
@@ -102,7 +116,7 @@ func (h *Host) requestDerived(ctx context.Context, spec *deriveSpec, key [16]byt
 	if err != nil {
 		return nil, err
 	}
-	isLeaf := spec.ChangeTablePack != nil || spec.Clone != nil && !spec.Clone.IsWholeHistory()
+	isLeaf := spec.ChangeTablePack != nil || spec.Archive != nil || spec.Clone != nil && !spec.Clone.IsWholeHistory()
 	request := &actorapi.DeriveRequest{Key: key, Spec: encoded, IsLeaf: isLeaf, HistoryPosition: historyPosition}
 	requester := getRequester(ctx)
 	request.Namespace, request.Family, request.Repository = requester.Namespace, requester.Family, requester.Repository
@@ -165,6 +179,9 @@ func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest
 	response := &actorapi.DeriveResponse{HistoryPosition: request.HistoryPosition}
 	if spec.ChangeTablePack != nil {
 		return environment.buildChangeTable(store, *spec.ChangeTablePack)
+	}
+	if spec.Archive != nil {
+		return environment.buildArchive(store, &spec)
 	}
 	if spec.Clone == nil {
 		response.Data, err = environment.buildReachableSet(store, &spec)

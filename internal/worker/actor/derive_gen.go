@@ -10,15 +10,80 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z ArchiveOptions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Prefix"
+	o = append(o, 0x82, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+	o = msgp.AppendString(o, z.Prefix)
+	// string "ModifiedAt"
+	o = append(o, 0xaa, 0x4d, 0x6f, 0x64, 0x69, 0x66, 0x69, 0x65, 0x64, 0x41, 0x74)
+	o = msgp.AppendInt64(o, z.ModifiedAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ArchiveOptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Prefix":
+			z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prefix")
+				return
+			}
+		case "ModifiedAt":
+			z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ModifiedAt")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ArchiveOptions) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Prefix) + 11 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *deriveSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
+	if z.Archive == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
 	if z.FurtherRoots == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -57,6 +122,21 @@ func (z *deriveSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		} else {
 			o = msgp.AppendInt(o, *z.ChangeTablePack)
 		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Archive"
+			o = append(o, 0xa7, 0x41, 0x72, 0x63, 0x68, 0x69, 0x76, 0x65)
+			if z.Archive == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Prefix"
+				o = append(o, 0x82, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+				o = msgp.AppendString(o, z.Archive.Prefix)
+				// string "ModifiedAt"
+				o = append(o, 0xaa, 0x4d, 0x6f, 0x64, 0x69, 0x66, 0x69, 0x65, 0x64, 0x41, 0x74)
+				o = msgp.AppendInt64(o, z.Archive.ModifiedAt)
+			}
+		}
 		// string "Root"
 		o = append(o, 0xa4, 0x52, 0x6f, 0x6f, 0x74)
 		o, err = z.Root.MarshalMsg(o)
@@ -64,7 +144,7 @@ func (z *deriveSpec) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Root")
 			return
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "FurtherRoots"
 			o = append(o, 0xac, 0x46, 0x75, 0x72, 0x74, 0x68, 0x65, 0x72, 0x52, 0x6f, 0x6f, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FurtherRoots)))
@@ -144,6 +224,52 @@ func (z *deriveSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Archive":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Archive = nil
+			} else {
+				if z.Archive == nil {
+					z.Archive = new(ArchiveOptions)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Archive")
+					return
+				}
+				for zb0002 > 0 {
+					zb0002--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Archive")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Prefix":
+						z.Archive.Prefix, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Archive", "Prefix")
+							return
+						}
+					case "ModifiedAt":
+						z.Archive.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Archive", "ModifiedAt")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Archive")
+							return
+						}
+					}
+				}
+			}
 		case "Root":
 			bts, err = z.Root.UnmarshalMsg(bts)
 			if err != nil {
@@ -151,16 +277,16 @@ func (z *deriveSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "FurtherRoots":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FurtherRoots")
 				return
 			}
-			if cap(z.FurtherRoots) >= int(zb0002) {
-				z.FurtherRoots = (z.FurtherRoots)[:zb0002]
+			if cap(z.FurtherRoots) >= int(zb0003) {
+				z.FurtherRoots = (z.FurtherRoots)[:zb0003]
 			} else {
-				z.FurtherRoots = make([]object.ID, zb0002)
+				z.FurtherRoots = make([]object.ID, zb0003)
 			}
 			for za0001 := range z.FurtherRoots {
 				bts, err = z.FurtherRoots[za0001].UnmarshalMsg(bts)
@@ -194,6 +320,12 @@ func (z *deriveSpec) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += msgp.IntSize
+	}
+	s += 8
+	if z.Archive == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 7 + msgp.StringPrefixSize + len(z.Archive.Prefix) + 11 + msgp.Int64Size
 	}
 	s += 5 + z.Root.Msgsize() + 13 + msgp.ArrayHeaderSize
 	for za0001 := range z.FurtherRoots {

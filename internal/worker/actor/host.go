@@ -29,6 +29,8 @@ type Config struct {
 	Node transport.Endpoint
 	// WaitForOutput blocks while earlier responses occupy too much memory.
 	WaitForOutput func()
+	// WriteArchive builds the archives that the cluster caches.
+	WriteArchive ArchiveWriter
 	// Quota is nil in a worker that runs one call at a time.
 	Quota *budget.Pool
 	// MaxResidentBytes bounds the actors and inherited layers that stay in memory.
@@ -43,6 +45,7 @@ type Host struct {
 	quota         *budget.Pool
 	node          transport.Endpoint
 	waitForOutput func()
+	writeArchive  ArchiveWriter
 	extents       *chunkcache.Client
 	objects       *odb.Cache
 	derived       *derivedCache
@@ -73,6 +76,7 @@ func NewHost(config Config) *Host {
 		isDedicated:   config.MaxActors == 1 && config.Quota != nil,
 		node:          config.Node,
 		waitForOutput: config.WaitForOutput,
+		writeArchive:  config.WriteArchive,
 		extents:       chunkcache.NewClient(config.Node, config.ExtentDirectories),
 		objects:       objects,
 		derived:       newDerivedCache(),

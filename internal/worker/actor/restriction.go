@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -121,7 +122,7 @@ func (e *fetchEnvironment) buildReachableSet(store *odb.Store, spec *deriveSpec)
 
 func (e *fetchEnvironment) newChangeTableOpener(store *odb.Store, spec *deriveSpec) revwalk.ChangeTableOpener {
 	return func(packIndex int) (io.ReadCloser, error) {
-		return e.openChangeTable(store, &deriveSpec{Format: spec.Format, Lineage: spec.Lineage, ChangeTablePack: &packIndex})
+		return e.openDerivedExtent(store, &deriveSpec{Format: spec.Format, Lineage: spec.Lineage, ChangeTablePack: &packIndex})
 	}
 }
 
@@ -137,8 +138,8 @@ func (h *Host) newInheritedTableOpener(ctx context.Context, store *odb.Store, in
 	}
 }
 
-// openChangeTable returns nil if the pack has no table, or if that is unavailable.
-func (e *fetchEnvironment) openChangeTable(store *odb.Store, spec *deriveSpec) (io.ReadCloser, error) {
+// openDerivedExtent opens a result that is one extent. It returns nil if spec has no result, or if that is unavailable.
+func (e *fetchEnvironment) openDerivedExtent(store *odb.Store, spec *deriveSpec) (io.ReadCloser, error) {
 	data, err := e.requestOptional(store, spec, actorapi.HistoryPosition{})
 	if len(data) == 0 {
 		return nil, err
@@ -169,6 +170,10 @@ func (e *fetchEnvironment) buildChangeTable(store *odb.Store, packIndex int) (*a
 	} else if err != nil {
 		return nil, err
 	}
+	return commitDerivedExtent(output)
+}
+
+func commitDerivedExtent(output uploadpack.ExtentWriter) (*actorapi.DeriveResponse, error) {
 	extent, err := output.Commit()
 	if err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ type View struct {
 	// Visibility decides whether a client may name an object. Store also finds those that a fork hides.
 	Visibility visibility.Checker
 	Refs       layer.Refs
+	host       *Host
 }
 
 // OpenView returns the repository at exactly state.Seq and activates its actor.
@@ -29,7 +30,7 @@ func (h *Host) OpenView(ctx context.Context, state *model.RepoState) (*View, err
 		return nil, err
 	}
 	store := committed.getStore(ctx)
-	return &View{State: state, Store: store, InheritedPackCount: len(committed.inherited.packs), Visibility: visibility.NewChecker(ctx, store), Refs: committed.refs}, nil
+	return &View{State: state, Store: store, InheritedPackCount: len(committed.inherited.packs), Visibility: visibility.NewChecker(ctx, store), Refs: committed.refs, host: h}, nil
 }
 
 // Release ends the use of the view and of every slice that aliases one of its indexes,

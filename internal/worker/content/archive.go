@@ -18,6 +18,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actor"
 )
 
 const (
@@ -42,17 +43,22 @@ func (r *request) sendArchive() error {
 		return err
 	}
 	r.pinRevisions(map[string]odb.Location{"ref": source})
+	options := actor.ArchiveOptions{Prefix: r.query.Get("prefix"), ModifiedAt: r.getModificationTime(source)}
+	size, err := r.measureArchive(root, options, maxSharedArchiveBytes)
 	if !r.account.IsLimited() {
-		return r.writeArchive(r, source, root)
+		// The LFS objects of a tree differ between repositories, so an archive with them is not cached.
+		if followsPointers, _ := r.parseFlag("lfs"); errors.Is(err, budget.ErrOverLimit) && !followsPointers {
+			return r.sendLargeArchive(root, options)
+		}
+		return r.writeArchive(r, root, options)
 	}
 	// A charge may be refused at any file, so a shared worker sends only a complete archive.
-	size, err := r.measureArchive(root)
 	if err == nil {
 		err = r.account.Charge(compressorBytes + 2*size)
 	}
 	var archive bytes.Buffer
 	if err == nil {
-		err = r.writeArchive(&archive, source, root)
+		err = r.writeArchive(&archive, root, options)
 	}
 	if err == nil {
 		_, err = archive.WriteTo(r)
@@ -73,11 +79,11 @@ func validateArchivePrefix(prefix string) error {
 	return nil
 }
 
-func (r *request) writeArchive(destination io.Writer, source odb.Location, root object.ID) error {
+func (r *request) writeArchive(destination io.Writer, root object.ID, options actor.ArchiveOptions) error {
 	output := bufio.NewWriterSize(destination, archiveBufferBytes)
 	compressor, _ := gzip.NewWriterLevel(output, gzip.BestSpeed) // The level is valid.
-	archive := archiveWriter{request: r, tar: tar.NewWriter(compressor), buffer: make([]byte, archiveBufferBytes), modifiedAt: r.getModificationTime(source)}
-	prefix := r.query.Get("prefix")
+	archive := archiveWriter{request: r, tar: tar.NewWriter(compressor), buffer: make([]byte, archiveBufferBytes), modifiedAt: time.Unix(options.ModifiedAt, 0)}
+	prefix := options.Prefix
 	if strings.HasSuffix(prefix, "/") {
 		if err := archive.writeNode(strings.TrimRight(prefix, "/"), diff.Node{Mode: object.ModeTree}); err != nil {
 			return err
@@ -92,22 +98,22 @@ func (r *request) writeArchive(destination io.Writer, source odb.Location, root 
 
 // getModificationTime returns the committer time of source. For a tree, Git uses the current
 // time, which would make equal requests differ.
-func (r *request) getModificationTime(source odb.Location) time.Time {
+func (r *request) getModificationTime(source odb.Location) int64 {
 	if r.store.GetType(source) != object.TypeCommit {
-		return time.Unix(0, 0)
+		return 0
 	}
-	return time.Unix(min(r.store.GetCommit(source).Time, object.MaxJSONTime), 0)
+	return min(r.store.GetCommit(source).Time, object.MaxJSONTime)
 }
 
-// measureArchive adds up sizes from the pack indexes and stops at the shared worker's limit.
-func (r *request) measureArchive(root object.ID) (size int64, err error) {
+// measureArchive adds up sizes from the pack indexes and fails with budget.ErrOverLimit above maxBytes.
+func (r *request) measureArchive(root object.ID, options actor.ArchiveOptions, maxBytes int64) (size int64, err error) {
 	err = r.walkTree("", root, func(path string, child diff.Node) error {
-		size += tarBlockBytes + int64(len(r.query.Get("prefix"))+len(path))
+		size += tarBlockBytes + int64(len(options.Prefix)+len(path))
 		if location, found := r.store.Find(child.ID); found {
 			file, _ := r.findFileContent(path, location) // writeNode reports a failure.
 			size += file.size
 		}
-		if size > maxSharedArchiveBytes {
+		if size > maxBytes {
 			return budget.ErrOverLimit
 		}
 		return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"gitfleet/api"
 	"gitfleet/internal/git/diff"
@@ -21,17 +22,13 @@ const maxPageReadBytes = 64 << 20
 // errPageFull ends a traversal at the first item that does not fit in the page.
 var errPageFull = errors.New("page is full")
 
-// visitChanges visits, in path order, the files after afterPath that differ between two trees.
-func (r *request) visitChanges(oldTree, newTree object.ID, afterPath string, visit func(diff.Change) error) error {
-	comparison := diff.TreeComparison{OpenTree: r.openTree, AfterPath: afterPath, Visit: visit}
-	return comparison.CompareTrees("", oldTree, newTree)
-}
-
 // comparison is a request for the differences between two commits or trees.
 type comparison struct {
 	*request
 	base, head       odb.Location
 	oldTree, newTree object.ID
+	// path is diff.TreeComparison.OnlyPath.
+	path string
 	// renames has the other half of each renamed file, under its old and its new path. It is nil until it is needed.
 	renames   map[string]rename
 	readBytes int
@@ -42,14 +39,44 @@ type comparison struct {
 // startComparison resolves the revisions of position, or else those of the query.
 func (r *request) startComparison(position cursor) (*comparison, error) {
 	c := &comparison{request: r}
-	var baseErr, headErr error
+	usesMergeBase, flagErr := r.parseFlag("merge_base")
+	var pathErr, baseErr, headErr error
+	c.path, pathErr = cleanPath(r.query.Get("path"))
 	c.base, baseErr = r.resolveBase(cmp.Or(position.Base, r.query.Get("base")))
 	c.head, headErr = r.resolveTreeish(cmp.Or(position.Commit, r.query.Get("head")))
-	if err := cmp.Or(baseErr, headErr); err != nil {
+	if err := cmp.Or(flagErr, pathErr, baseErr, headErr); err != nil {
 		return nil, err
+	}
+	if usesMergeBase {
+		base, found, err := c.findMergeBase()
+		if err != nil {
+			return nil, err
+		}
+		if !found {
+			return nil, status.Errorf(status.Invalid, "merge_base is set, but base %s and head %s are not commits with a common ancestor", r.store.GetID(c.base), r.store.GetID(c.head))
+		}
+		c.base = base
 	}
 	c.oldTree, c.newTree = r.getRootNode(c.base).ID, r.getRootNode(c.head).ID
 	return c, nil
+}
+
+// cleanPath removes the empty and "." components of text, and keeps a final slash. The root is "".
+func cleanPath(text string) (string, error) {
+	components := slices.DeleteFunc(strings.Split(text, "/"), func(name string) bool { return name == "" || name == "." })
+	if slices.Contains(components, "..") {
+		return "", status.Errorf(status.Invalid, `path is %.300q: expected a path from the root of the repository, without ".."`, text)
+	}
+	if len(components) > 0 && strings.HasSuffix(text, "/") {
+		components = append(components, "")
+	}
+	return strings.Join(components, "/"), nil
+}
+
+// visitChanges visits, in path order, the selected files after afterPath that differ.
+func (c *comparison) visitChanges(afterPath string, visit func(diff.Change) error) error {
+	trees := diff.TreeComparison{OpenTree: c.openTree, AfterPath: afterPath, OnlyPath: c.path, Visit: visit}
+	return trees.CompareTrees("", c.oldTree, c.newTree)
 }
 
 func (r *request) resolveBase(name string) (odb.Location, error) {
@@ -73,15 +100,19 @@ func (r *request) sendComparison() error {
 		return err
 	}
 	c, err := r.startComparison(position)
-	if err == nil && position.Commit == "" {
-		position.MergeBase, err = c.findMergeBase()
-	}
 	if err != nil {
 		return err
 	}
+	if position.Commit == "" {
+		if base, found, err := c.findMergeBase(); err != nil {
+			return err
+		} else if found {
+			position.MergeBase = r.store.GetID(base).String()
+		}
+	}
 	position.Base, position.Commit = r.store.GetID(c.base).String(), r.store.GetID(c.head).String()
 	page := api.Comparison{Base: position.Base, Head: position.Commit, MergeBase: api.NullString(position.MergeBase), Files: []api.ChangedFile{}}
-	err = r.visitChanges(c.oldTree, c.newTree, string(position.After), func(change diff.Change) error {
+	err = c.visitChanges(string(position.After), func(change diff.Change) error {
 		if len(page.Files) == r.limit || c.readBytes+c.countingWorkBytes >= maxPageReadBytes {
 			return errPageFull
 		}
@@ -97,17 +128,17 @@ func (r *request) sendComparison() error {
 	return r.sendJSON(page)
 }
 
-func (c *comparison) findMergeBase() (string, error) {
+func (c *comparison) findMergeBase() (base odb.Location, found bool, err error) {
 	if c.store.GetType(c.base) != object.TypeCommit || c.store.GetType(c.head) != object.TypeCommit {
-		return "", nil
+		return base, false, nil
 	}
 	bases, err := c.walker.FindMergeBases([]odb.Location{c.base}, []odb.Location{c.head})
 	if len(bases) == 0 {
-		return "", err
+		return base, false, err
 	}
 	// Of several, `git merge-base` prints the newest.
 	newest := slices.MaxFunc(bases, func(a, b odb.Location) int { return cmp.Compare(c.store.GetCommit(a).Time, c.store.GetCommit(b).Time) })
-	return c.store.GetID(newest).String(), nil
+	return newest, true, nil
 }
 
 func (c *comparison) describeChange(change diff.Change) (api.ChangedFile, error) {

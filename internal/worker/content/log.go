@@ -1,6 +1,7 @@
 package content
 
 import (
+	"cmp"
 	"math"
 
 	"gitfleet/api"
@@ -34,7 +35,7 @@ func (r *request) sendCommit() error {
 	return writeCommitsJSON(r, &commits[0], commits)
 }
 
-// sendLog lists commits in the order of `git log`.
+// sendLog lists commits in the order of `git log BASE..REF`.
 func (r *request) sendLog() error {
 	walk, err := r.startWalk()
 	if err != nil {
@@ -77,6 +78,13 @@ func (r *request) startWalk() (*logWalk, error) {
 		return nil, err
 	}
 	walk := &logWalk{store: r.store, walker: r.walker, visibility: r.view.Visibility, firstParent: firstParent}
+	if name := cmp.Or(position.Base, r.query.Get("base")); name != "" {
+		base, err := r.resolveCommit(name)
+		if err != nil {
+			return nil, err
+		}
+		position.Base, walk.excluded = r.store.GetID(base).String(), r.walker.NewLazyAncestors(base)
+	}
 	if len(position.Queue) == 0 {
 		tip, err := r.resolveCommit(r.query.Get("ref"))
 		if err != nil {

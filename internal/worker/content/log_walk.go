@@ -25,6 +25,8 @@ type logWalk struct {
 	walker      *revwalk.Walker
 	visibility  visibility.Checker
 	firstParent bool
+	// excluded has the commits that never enter queue. It is nil without the parameter base.
+	excluded *revwalk.LazyAncestors
 	// queue is sorted so that the next commit is last. Equal times keep their insertion order.
 	queue []queuedCommit
 	// listed holds the commits that have left queue, and queued those that have entered it.
@@ -46,10 +48,8 @@ func (w *logWalk) restoreState(position cursor) error {
 	for _, location := range listed {
 		w.listed.Add(location)
 	}
-	for _, location := range queue {
-		w.pushCommit(location)
-	}
-	w.position = cursor{Queue: position.Queue, Listed: position.Listed}
+	err = cmp.Or(err, w.pushCommits(queue))
+	w.position = cursor{Base: position.Base, Queue: position.Queue, Listed: position.Listed}
 	for err == nil && w.position.Skip < position.Skip && len(w.queue) > 0 {
 		_, err = w.popCommit()
 	}
@@ -90,7 +90,7 @@ func (w *logWalk) saveState() (cursor, error) {
 	if !isComplete || len(w.queue)+len(listed) > maxIDCount {
 		return w.position, err
 	}
-	var position cursor
+	position := cursor{Base: w.position.Base}
 	for _, commit := range slices.Backward(w.queue) {
 		position.Queue = w.appendID(position.Queue, commit.location)
 	}
@@ -132,13 +132,23 @@ func (w *logWalk) findReachableListed() (reachable []odb.Location, isComplete bo
 	return reachable, true, nil
 }
 
-func (w *logWalk) pushCommit(location odb.Location) {
-	if w.listed.Contains(location) || !w.queued.Add(location) {
-		return
+func (w *logWalk) pushCommits(locations []odb.Location) error {
+	for _, location := range locations {
+		if w.listed.Contains(location) || !w.queued.Add(location) {
+			continue
+		}
+		if w.excluded != nil {
+			if isExcluded, err := w.excluded.Contains(location); err != nil {
+				return err
+			} else if isExcluded {
+				continue
+			}
+		}
+		commit := queuedCommit{location: location, time: w.store.GetCommit(location).Time}
+		index, _ := slices.BinarySearchFunc(w.queue, commit, func(a, b queuedCommit) int { return cmp.Compare(a.time, b.time) })
+		w.queue = slices.Insert(w.queue, index, commit)
 	}
-	commit := queuedCommit{location: location, time: w.store.GetCommit(location).Time}
-	index, _ := slices.BinarySearchFunc(w.queue, commit, func(a, b queuedCommit) int { return cmp.Compare(a.time, b.time) })
-	w.queue = slices.Insert(w.queue, index, commit)
+	return nil
 }
 
 func (w *logWalk) popCommit() (odb.Location, error) {
@@ -147,10 +157,7 @@ func (w *logWalk) popCommit() (odb.Location, error) {
 	w.listed.Add(location)
 	w.position.Skip++
 	parents, err := w.appendParents(make([]odb.Location, 0, 2), location)
-	for _, parent := range parents {
-		w.pushCommit(parent)
-	}
-	return location, err
+	return location, cmp.Or(err, w.pushCommits(parents))
 }
 
 // appendParents appends the parents of commit that the walk follows.

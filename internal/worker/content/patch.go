@@ -46,7 +46,7 @@ func (r *request) sendPatch() error {
 
 func (c *comparison) writePatch(writer io.Writer) error {
 	output := bufio.NewWriterSize(writer, streamBytes/2)
-	err := c.visitChanges(c.oldTree, c.newTree, "", func(change diff.Change) error {
+	err := c.visitChanges("", func(change diff.Change) error {
 		err := c.writeChange(output, change)
 		_, writeErr := output.Write(nil) // This returns the first failure of any write.
 		return cmp.Or(err, writeErr)

@@ -106,7 +106,7 @@ func (c *comparison) detectRenames() error {
 
 func (c *comparison) listRenameCandidates() (deleted, added []*renameCandidate, err error) {
 	changeCount, pathBytes := 0, 0
-	err = c.visitChanges(c.oldTree, c.newTree, "", func(change diff.Change) error {
+	err = c.visitChanges("", func(change diff.Change) error {
 		changeCount, pathBytes = changeCount+1, pathBytes+len(change.Path)
 		if changeCount > maxRenameChanges || pathBytes > maxRenameBytes {
 			return errPageFull

@@ -35,6 +35,15 @@ class Request:
     """It is None unless the request is a mutation."""
     is_slow: bool = False
     """The server may work for minutes before it responds."""
+    byte_range: range | Omitted = OMITTED
+    """The offsets of the requested bytes. If it is set, 206 is the only success."""
+
+    def encode_headers(self) -> dict[str, str]:
+        if self.byte_range is OMITTED:
+            return {}
+        if not self.byte_range or self.byte_range.start < 0 or self.byte_range.step != 1:
+            raise InvalidError(f"byte_range is {self.byte_range!r}: expected range(start, end) with 0 <= start < end")
+        return {"Range": f"bytes={self.byte_range.start}-{min(self.byte_range.stop, 1 << 60) - 1}"}
 
     def encode_target(self) -> str:
         pairs = []

@@ -8,7 +8,7 @@ from pydantic import ValidationError
 
 from . import errors, models
 from ._model import Model
-from ._request import Request
+from ._request import OMITTED, Request
 from ._retry import AttemptError, FailureKind
 
 ModelT = TypeVar("ModelT", bound=Model)
@@ -39,6 +39,7 @@ def is_node_success(request: Request, response: httpx.Response) -> bool:
     """A proxy's page, or the listing that a proxy gets by following a redirect with GET, is no success."""
     return (
         response.status_code in request.statuses
+        and (response.status_code == 206) == (request.byte_range is not OMITTED)
         and REQUEST_ID_HEADER in response.headers
         and (not request.media_types or get_media_type(response) in request.media_types)
     )

@@ -221,6 +221,43 @@ class AsyncOperations:
         )
         await self._transport.fetch_bytes(request)
 
+    async def set_label(
+        self, repo: str, key: str, *, value: str, idempotency_key: str | Omitted = OMITTED
+    ) -> models.Repository:
+        """Set one label and keep the others.
+
+        Result: The repository.
+
+        key: The key of the label.
+
+        value: Up to 256 bytes without control characters. It may be empty.
+        """
+        request = Request(
+            "PUT",
+            f"/v1/repos/{escape_repository(repo)}/labels/{escape_segment(key)}",
+            statuses=(200,),
+            media_types=("application/json",),
+            body={"value": value},
+            idempotency_key=choose_idempotency_key(idempotency_key),
+        )
+        return await self._transport.fetch_model(request, models.Repository)
+
+    async def delete_label(self, repo: str, key: str, *, idempotency_key: str | Omitted = OMITTED) -> None:
+        """Remove one label and keep the others.
+
+        Result: The repository does not have the label.
+
+        key: The key of the label.
+        """
+        request = Request(
+            "DELETE",
+            f"/v1/repos/{escape_repository(repo)}/labels/{escape_segment(key)}",
+            statuses=(204,),
+            media_types=(),
+            idempotency_key=choose_idempotency_key(idempotency_key),
+        )
+        await self._transport.fetch_bytes(request)
+
     async def restore_repository(
         self, repo: str, *, ttl_seconds: int | Omitted = OMITTED, idempotency_key: str | Omitted = OMITTED
     ) -> models.Repository:
@@ -530,6 +567,7 @@ class AsyncOperations:
         repo: str,
         *,
         ref: str | Omitted = OMITTED,
+        base: str | Omitted = OMITTED,
         first_parent: bool | Omitted = OMITTED,
         cursor: str | None = None,
         limit: int | Omitted = OMITTED,
@@ -540,6 +578,8 @@ class AsyncOperations:
 
         ref: A branch, tag, full ref name or commit id. By default, the default branch.
 
+        base: Omit this revision and its ancestors, as in git log BASE..REF.
+
         first_parent: Follow only first parents.
 
         cursor: The next_cursor of the previous page.
@@ -549,7 +589,7 @@ class AsyncOperations:
             f"/v1/repos/{escape_repository(repo)}/commits",
             statuses=(200,),
             media_types=("application/json",),
-            query={"ref": ref, "first_parent": first_parent, "cursor": cursor, "limit": limit},
+            query={"ref": ref, "base": base, "first_parent": first_parent, "cursor": cursor, "limit": limit},
         )
         return AsyncListing(self._transport, request, models.CommitList, lambda page: page.commits)
 
@@ -649,7 +689,13 @@ class AsyncOperations:
         return AsyncListing(self._transport, request, models.Tree, lambda page: page.entries)
 
     async def get_raw_file(
-        self, repo: str, *, ref: str | Omitted = OMITTED, path: str | Omitted = OMITTED, lfs: bool | Omitted = OMITTED
+        self,
+        repo: str,
+        *,
+        ref: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        lfs: bool | Omitted = OMITTED,
+        byte_range: range | Omitted = OMITTED,
     ) -> bytes:
         """Download a file.
 
@@ -664,14 +710,21 @@ class AsyncOperations:
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/raw",
-            statuses=(200,),
+            statuses=(200, 206),
             media_types=("text/plain", "application/octet-stream"),
             query={"ref": ref, "path": path, "lfs": lfs},
+            byte_range=byte_range,
         )
         return await self._transport.fetch_bytes(request)
 
     def open_raw_file(
-        self, repo: str, *, ref: str | Omitted = OMITTED, path: str | Omitted = OMITTED, lfs: bool | Omitted = OMITTED
+        self,
+        repo: str,
+        *,
+        ref: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        lfs: bool | Omitted = OMITTED,
+        byte_range: range | Omitted = OMITTED,
     ) -> AbstractAsyncContextManager[AsyncIterator[bytes]]:
         """Download a file.
 
@@ -686,9 +739,10 @@ class AsyncOperations:
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/raw",
-            statuses=(200,),
+            statuses=(200, 206),
             media_types=("text/plain", "application/octet-stream"),
             query={"ref": ref, "path": path, "lfs": lfs},
+            byte_range=byte_range,
         )
         return self._transport.open_download(request)
 
@@ -698,6 +752,8 @@ class AsyncOperations:
         *,
         base: str | Omitted = OMITTED,
         head: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        merge_base: bool | Omitted = OMITTED,
         cursor: str | None = None,
         limit: int | Omitted = OMITTED,
     ) -> AsyncListing[models.Comparison, models.ChangedFile]:
@@ -709,6 +765,10 @@ class AsyncOperations:
 
         head: The new revision. By default, the default branch.
 
+        path: Compare only this file or directory. It has no wildcards.
+
+        merge_base: Start at the merge base of base and head, as in git diff BASE...HEAD.
+
         cursor: The next_cursor of the previous page.
         """
         request = Request(
@@ -716,11 +776,26 @@ class AsyncOperations:
             f"/v1/repos/{escape_repository(repo)}/compare",
             statuses=(200,),
             media_types=("application/json",),
-            query={"base": base, "head": head, "cursor": cursor, "limit": limit},
+            query={
+                "base": base,
+                "head": head,
+                "path": path,
+                "merge_base": merge_base,
+                "cursor": cursor,
+                "limit": limit,
+            },
         )
         return AsyncListing(self._transport, request, models.Comparison, lambda page: page.files)
 
-    async def get_diff(self, repo: str, *, base: str | Omitted = OMITTED, head: str | Omitted = OMITTED) -> bytes:
+    async def get_diff(
+        self,
+        repo: str,
+        *,
+        base: str | Omitted = OMITTED,
+        head: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        merge_base: bool | Omitted = OMITTED,
+    ) -> bytes:
         """Get the patch between two commits.
 
         Result: A streamed patch for git apply, with renames and binary files.
@@ -728,18 +803,28 @@ class AsyncOperations:
         base: The old revision. By default, the fork point.
 
         head: The new revision. By default, the default branch.
+
+        path: Compare only this file or directory. It has no wildcards.
+
+        merge_base: Start at the merge base of base and head, as in git diff BASE...HEAD.
         """
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/diff",
             statuses=(200,),
             media_types=("text/plain",),
-            query={"base": base, "head": head},
+            query={"base": base, "head": head, "path": path, "merge_base": merge_base},
         )
         return await self._transport.fetch_bytes(request)
 
     def open_diff(
-        self, repo: str, *, base: str | Omitted = OMITTED, head: str | Omitted = OMITTED
+        self,
+        repo: str,
+        *,
+        base: str | Omitted = OMITTED,
+        head: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        merge_base: bool | Omitted = OMITTED,
     ) -> AbstractAsyncContextManager[AsyncIterator[bytes]]:
         """Get the patch between two commits.
 
@@ -748,13 +833,17 @@ class AsyncOperations:
         base: The old revision. By default, the fork point.
 
         head: The new revision. By default, the default branch.
+
+        path: Compare only this file or directory. It has no wildcards.
+
+        merge_base: Start at the merge base of base and head, as in git diff BASE...HEAD.
         """
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/diff",
             statuses=(200,),
             media_types=("text/plain",),
-            query={"base": base, "head": head},
+            query={"base": base, "head": head, "path": path, "merge_base": merge_base},
         )
         return self._transport.open_download(request)
 

@@ -221,6 +221,43 @@ class Operations:
         )
         self._transport.fetch_bytes(request)
 
+    def set_label(
+        self, repo: str, key: str, *, value: str, idempotency_key: str | Omitted = OMITTED
+    ) -> models.Repository:
+        """Set one label and keep the others.
+
+        Result: The repository.
+
+        key: The key of the label.
+
+        value: Up to 256 bytes without control characters. It may be empty.
+        """
+        request = Request(
+            "PUT",
+            f"/v1/repos/{escape_repository(repo)}/labels/{escape_segment(key)}",
+            statuses=(200,),
+            media_types=("application/json",),
+            body={"value": value},
+            idempotency_key=choose_idempotency_key(idempotency_key),
+        )
+        return self._transport.fetch_model(request, models.Repository)
+
+    def delete_label(self, repo: str, key: str, *, idempotency_key: str | Omitted = OMITTED) -> None:
+        """Remove one label and keep the others.
+
+        Result: The repository does not have the label.
+
+        key: The key of the label.
+        """
+        request = Request(
+            "DELETE",
+            f"/v1/repos/{escape_repository(repo)}/labels/{escape_segment(key)}",
+            statuses=(204,),
+            media_types=(),
+            idempotency_key=choose_idempotency_key(idempotency_key),
+        )
+        self._transport.fetch_bytes(request)
+
     def restore_repository(
         self, repo: str, *, ttl_seconds: int | Omitted = OMITTED, idempotency_key: str | Omitted = OMITTED
     ) -> models.Repository:
@@ -528,6 +565,7 @@ class Operations:
         repo: str,
         *,
         ref: str | Omitted = OMITTED,
+        base: str | Omitted = OMITTED,
         first_parent: bool | Omitted = OMITTED,
         cursor: str | None = None,
         limit: int | Omitted = OMITTED,
@@ -538,6 +576,8 @@ class Operations:
 
         ref: A branch, tag, full ref name or commit id. By default, the default branch.
 
+        base: Omit this revision and its ancestors, as in git log BASE..REF.
+
         first_parent: Follow only first parents.
 
         cursor: The next_cursor of the previous page.
@@ -547,7 +587,7 @@ class Operations:
             f"/v1/repos/{escape_repository(repo)}/commits",
             statuses=(200,),
             media_types=("application/json",),
-            query={"ref": ref, "first_parent": first_parent, "cursor": cursor, "limit": limit},
+            query={"ref": ref, "base": base, "first_parent": first_parent, "cursor": cursor, "limit": limit},
         )
         return Listing(self._transport, request, models.CommitList, lambda page: page.commits)
 
@@ -647,7 +687,13 @@ class Operations:
         return Listing(self._transport, request, models.Tree, lambda page: page.entries)
 
     def get_raw_file(
-        self, repo: str, *, ref: str | Omitted = OMITTED, path: str | Omitted = OMITTED, lfs: bool | Omitted = OMITTED
+        self,
+        repo: str,
+        *,
+        ref: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        lfs: bool | Omitted = OMITTED,
+        byte_range: range | Omitted = OMITTED,
     ) -> bytes:
         """Download a file.
 
@@ -662,14 +708,21 @@ class Operations:
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/raw",
-            statuses=(200,),
+            statuses=(200, 206),
             media_types=("text/plain", "application/octet-stream"),
             query={"ref": ref, "path": path, "lfs": lfs},
+            byte_range=byte_range,
         )
         return self._transport.fetch_bytes(request)
 
     def open_raw_file(
-        self, repo: str, *, ref: str | Omitted = OMITTED, path: str | Omitted = OMITTED, lfs: bool | Omitted = OMITTED
+        self,
+        repo: str,
+        *,
+        ref: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        lfs: bool | Omitted = OMITTED,
+        byte_range: range | Omitted = OMITTED,
     ) -> AbstractContextManager[Iterator[bytes]]:
         """Download a file.
 
@@ -684,9 +737,10 @@ class Operations:
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/raw",
-            statuses=(200,),
+            statuses=(200, 206),
             media_types=("text/plain", "application/octet-stream"),
             query={"ref": ref, "path": path, "lfs": lfs},
+            byte_range=byte_range,
         )
         return self._transport.open_download(request)
 
@@ -696,6 +750,8 @@ class Operations:
         *,
         base: str | Omitted = OMITTED,
         head: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        merge_base: bool | Omitted = OMITTED,
         cursor: str | None = None,
         limit: int | Omitted = OMITTED,
     ) -> Listing[models.Comparison, models.ChangedFile]:
@@ -707,6 +763,10 @@ class Operations:
 
         head: The new revision. By default, the default branch.
 
+        path: Compare only this file or directory. It has no wildcards.
+
+        merge_base: Start at the merge base of base and head, as in git diff BASE...HEAD.
+
         cursor: The next_cursor of the previous page.
         """
         request = Request(
@@ -714,11 +774,26 @@ class Operations:
             f"/v1/repos/{escape_repository(repo)}/compare",
             statuses=(200,),
             media_types=("application/json",),
-            query={"base": base, "head": head, "cursor": cursor, "limit": limit},
+            query={
+                "base": base,
+                "head": head,
+                "path": path,
+                "merge_base": merge_base,
+                "cursor": cursor,
+                "limit": limit,
+            },
         )
         return Listing(self._transport, request, models.Comparison, lambda page: page.files)
 
-    def get_diff(self, repo: str, *, base: str | Omitted = OMITTED, head: str | Omitted = OMITTED) -> bytes:
+    def get_diff(
+        self,
+        repo: str,
+        *,
+        base: str | Omitted = OMITTED,
+        head: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        merge_base: bool | Omitted = OMITTED,
+    ) -> bytes:
         """Get the patch between two commits.
 
         Result: A streamed patch for git apply, with renames and binary files.
@@ -726,18 +801,28 @@ class Operations:
         base: The old revision. By default, the fork point.
 
         head: The new revision. By default, the default branch.
+
+        path: Compare only this file or directory. It has no wildcards.
+
+        merge_base: Start at the merge base of base and head, as in git diff BASE...HEAD.
         """
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/diff",
             statuses=(200,),
             media_types=("text/plain",),
-            query={"base": base, "head": head},
+            query={"base": base, "head": head, "path": path, "merge_base": merge_base},
         )
         return self._transport.fetch_bytes(request)
 
     def open_diff(
-        self, repo: str, *, base: str | Omitted = OMITTED, head: str | Omitted = OMITTED
+        self,
+        repo: str,
+        *,
+        base: str | Omitted = OMITTED,
+        head: str | Omitted = OMITTED,
+        path: str | Omitted = OMITTED,
+        merge_base: bool | Omitted = OMITTED,
     ) -> AbstractContextManager[Iterator[bytes]]:
         """Get the patch between two commits.
 
@@ -746,13 +831,17 @@ class Operations:
         base: The old revision. By default, the fork point.
 
         head: The new revision. By default, the default branch.
+
+        path: Compare only this file or directory. It has no wildcards.
+
+        merge_base: Start at the merge base of base and head, as in git diff BASE...HEAD.
         """
         request = Request(
             "GET",
             f"/v1/repos/{escape_repository(repo)}/diff",
             statuses=(200,),
             media_types=("text/plain",),
-            query={"base": base, "head": head},
+            query={"base": base, "head": head, "path": path, "merge_base": merge_base},
         )
         return self._transport.open_download(request)
 

@@ -44,7 +44,7 @@ class Transport:
         If read_response returns, it or the caller must close the response.
         """
         target, body = request.encode_target(), request.encode_body()
-        headers = {**self.headers, "Accept-Encoding": "identity"}
+        headers = {**self.headers, **request.encode_headers(), "Accept-Encoding": "identity"}
         if body is not None:
             headers["Content-Type"] = "application/json"
         if request.idempotency_key is not None:
