@@ -61,3 +61,20 @@ A first version left credentials out of the actions, because git-lfs knows those
 whole object of 600 MB, got 401, and sent it again. An action now has the token in a header of its own.
 
 git-lfs treats 422 to an upload as success, and does not repeat a batch after 503 or 504. So a wrong hash gets 400, and each transient failure 429.
+
+## Measurements
+
+One run each. The first two ran on a quiet 32-core machine, with the servers on 12 cores and client TLS.
+
+| Benchmark | Result |
+|---|---|
+| `bench lfs-objects` | 100,000 uploads of 1 KB took under 25 s. A fork of that repository has a median of 5.1 ms, and one of an empty repository 5.2 ms |
+| `bench lfs-burst --nodes 12 --rate 3000` | 1,000 downloads of 256 MiB took 87 s. The caches received 10.1 times the object's size, which includes the sessions' baselines, for 9 nodes without a replica |
+| The sessions beside it | **A miss.** The p99 of a push rose from 14 to 197 ms, and that of a fork from 17 to 260 ms |
+| `bench lfs-transfers --bytes 200000000 --rounds 2`, on 4 shared cores | An upload took 1.6 and 1.9 s, and a push of the same bytes 1.6 and 1.9 s. A node grew by 9 MiB. A download took 0.85 CPU seconds per GB, and Go's TLS from memory 0.76 |
+
+The cause of the miss is not known. The host withheld 16 vCPU seconds, and the generator ran the downloads and the sessions in one process.
+A gateway also learns a repository's family only from an advertisement, so the 1,000 forks had 1,000 accounts in the limiter instead of one.
+
+The runs with 1 GiB and with 20 GiB did not finish within their timeouts of 80 and 95 s, on a disk that took about 13 s for three copies of 1 GiB. The largest object
+that git-lfs has uploaded so far has 600 MiB.
