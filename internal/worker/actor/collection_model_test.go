@@ -372,7 +372,7 @@ func (r *collectedRepository) forkRandomly(t *testing.T, counts map[string]int) 
 		fork.refs = collectRefs(fork.openView())
 		fork.visible = fork.listReachable()
 		r.inheritLFSObjects(fork, true)
-	} else if head := r.refs[fmt.Sprint("refs/heads/", random.IntN(12))]; !head.IsZero() {
+	} else if head := r.refs[fmt.Sprint("refs/heads/", random.IntN(12))]; !head.IsZero() && r.canRestrictToBranches(t, counts) {
 		maps.DeleteFunc(fork.refs, func(name string, id object.ID) bool { return !strings.HasPrefix(name, "refs/heads/") || id[0]%4 == 0 })
 		fork.refs[mainBranch] = head
 		fork.testRepository, fork.visible = r.forkWithRefs(fork.refs), fork.listReachable()

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -136,6 +138,16 @@ func (r *collectedRepository) canRestrictTo(t *testing.T, root object.ID, counts
 		counts["restriction refused"]++
 	}
 	return isSafe
+}
+
+// canRestrictToBranches reports whether ResolveForkPoint accepts any selection of the branches.
+func (r *collectedRepository) canRestrictToBranches(t *testing.T, counts map[string]int) bool {
+	for _, name := range slices.Sorted(maps.Keys(r.refs)) {
+		if strings.HasPrefix(name, "refs/heads/") && !r.canRestrictTo(t, r.refs[name], counts) {
+			return false
+		}
+	}
+	return true
 }
 
 func TestHost_collectionsOfLFSObjectsMatchModel(t *testing.T) {
