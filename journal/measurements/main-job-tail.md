@@ -41,3 +41,17 @@ aligned on all nodes, but slow requests were spread evenly over their period. Th
 | A different phase on each node | Not built. Each batch would still delay its own node's requests, and those whose term it reports |
 | 30 s of [headroom](../design/heap-headroom.md) instead of 10 | Not tried. It would take about 350 MB more on each node at this load |
 | Ask the other follower when a term report is late | Not tried. Confirmation was 38 of the 47 ms of a slow read |
+
+## With checkpoints spread
+
+These ran in this order on one machine, through proxies, after a warm-up of 20 s. The second commit also has a quarter of an hour of other changes.
+
+| Commit | Operations/s | Window, s | Push p99, ms | Fetch | Fork | p99 of the worst second | vCPU seconds withheld |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| With batches | 8,200 | 35 | **56** | 40 | **123** | 252 | 38 |
+| 2f318f6 | 8,200 | 35 | 20 | 14 | 36 | 23 | 10 |
+| 2f318f6 | 8,200 | 18 | 21 | 14 | 37 | | 5 |
+| | 10,000 | 18 | 26 | 18 | 47 | | |
+
+The period of 3 s is gone, and an operation costs no more: 954 and 972 µs. Pushes meet the required 30 ms and **miss the goal of 15**. The highest rate that was tried, 10,000 a second or 833 for each core, is within
+the limits. These are not three alternating runs, and the first run on a new machine is always disturbed most. Higher rates, plain git and a window of 330 s were not measured after the change.
