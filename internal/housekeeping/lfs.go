@@ -8,6 +8,7 @@ import (
 	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/lfsstore"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/visibility"
 )
@@ -157,6 +158,37 @@ func KeepsLFSDependencies(ctx context.Context, source, result *odb.Store, packCo
 		}
 		if err != nil || !isKept {
 			return false, err
+		}
+	}
+	return true, nil
+}
+
+// KeepsRestrictedLFSObjects reports whether result stores each visible LFS object of the restricted packs of source.
+// It reads no index that result has too.
+func KeepsRestrictedLFSObjects(ctx context.Context, source, result *odb.Store) (bool, error) {
+	const lookupWorkBytes = 128
+	isShared := map[pack.Key]bool{}
+	for _, stored := range result.ListPacks() {
+		isShared[stored.Index.GetKey()] = true
+	}
+	before := lfsLookup{ctx: ctx, store: source}
+	for packIndex, stored := range source.ListPacks()[:source.GetRestriction().PackCount] {
+		if !stored.Index.HasLFSEntries() || isShared[stored.Index.GetKey()] {
+			continue
+		}
+		if err := result.GetAccount().Spend(lookupWorkBytes * int64(stored.Index.Len())); err != nil {
+			return false, err
+		}
+		for location := range iteratePack(source, packIndex) {
+			if !lfsstore.IsPart(source, location) {
+				continue
+			}
+			if _, isStored := result.FindHash(source.GetHash(location)); isStored {
+				continue
+			}
+			if wasVisible, err := before.hasEntry(source.GetHash(location)); wasVisible || err != nil {
+				return false, err
+			}
 		}
 	}
 	return true, nil

@@ -184,6 +184,7 @@ var errDanglingHistory = status.Errorf(status.Invalid, "the parent is a restrict
 
 // canShareLFSObjects reports whether the fork may become updated, in which source is the root of the layers of parent.
 // That must reveal no object that parent hides, and add no pointer that the fork's setting forbids.
+// Sharing counts as an upload if it adds pointers, none of which is dangling.
 func (d *effectBuilder) canShareLFSObjects(ctx context.Context, updated *odb.Store, parent model.Lineage, source object.ID) (bool, error) {
 	if parent.RestrictedCount > 0 {
 		store, err := d.host.openLineage(ctx, d.state.Format, parent)
@@ -195,7 +196,8 @@ func (d *effectBuilder) canShareLFSObjects(ctx context.Context, updated *odb.Sto
 			return false, err
 		}
 	}
-	if !d.requiresLFSObjects() {
+	isRequired := d.requiresLFSObjects()
+	if !isRequired && (d.state.LFSMode != model.LFSUnset || !lfsstore.HasEntries(updated.ListPacks())) {
 		return true, nil
 	}
 	tip, err := updated.Locate(source)
@@ -213,7 +215,12 @@ func (d *effectBuilder) canShareLFSObjects(ctx context.Context, updated *odb.Sto
 		err = visibility.NewChecker(ctx, updated).VisitDanglingPointers(added.Objects.All(), func(odb.Location, lfs.Pointer) error { return errDanglingPointer })
 	}
 	if errors.Is(err, errDanglingPointer) {
-		return false, nil
+		return !isRequired, nil
+	}
+	if err == nil && !isRequired {
+		var linked revwalk.Set
+		linked, err = lfsstore.SelectLinked(ctx, updated, added.Objects.All())
+		d.change.HasLFSUpload = linked.Len() > 0
 	}
 	return err == nil, err
 }

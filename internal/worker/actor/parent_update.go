@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -67,6 +68,9 @@ func (d *effectBuilder) loadUpdatedVersion(ctx context.Context, mutation *actora
 	}
 	if isValid && old.RestrictedCount > 0 {
 		isValid, err = replacesRestriction(ctx, store, &old)
+	}
+	if isValid && old.RestrictedCount > 0 { // The parent may have collected a pointer, and received it again without its object.
+		isValid, err = housekeeping.KeepsRestrictedLFSObjects(ctx, d.store, store)
 	}
 	if !isValid || err != nil {
 		return nil, err
