@@ -67,10 +67,10 @@ func (d *effectBuilder) loadUpdatedVersion(ctx context.Context, mutation *actora
 		isValid, err = d.canShareLFSObjects(ctx, store, parent, source)
 	}
 	if isValid && old.RestrictedCount > 0 {
-		isValid, err = replacesRestriction(ctx, store, &old)
-	}
-	if isValid && old.RestrictedCount > 0 { // The parent may have collected a pointer, and received it again without its object.
-		isValid, err = housekeeping.KeepsRestrictedLFSObjects(ctx, d.store, store)
+		if isValid, err = replacesRestriction(ctx, store, &old); isValid {
+			// The parent may have collected a pointer, and received it again without its object.
+			isValid, err = housekeeping.KeepsRestrictedLFSObjects(ctx, d.store, store)
+		}
 	}
 	if !isValid || err != nil {
 		return nil, err
