@@ -109,7 +109,9 @@ async def test_narrow_tokens_and_forks(fleet: AsyncClient, namespace: str, repo:
     harness = await fleet.create_token(namespace=other, access="write", read_namespaces=[namespace])
     tip = (await fleet.get_commit(repo, "main")).id
     refs = {"refs/heads/main": tip, "refs/heads/topic": tip}
-    fork = await fleet.with_token(harness.token).fork_repository(repo, name=f"{other}/a", refs=refs, fork_point=tip, max_forks=0)
+    fork = await fleet.with_token(harness.token).fork_repository(
+        repo, name=f"{other}/a", refs=refs, fork_point=tip, max_forks=0
+    )
     assert {ref.name: ref.id async for ref in fleet.list_refs(fork.name)} == refs
     assert fork.token
     with pytest.raises(gitfleet.ForbiddenError):
