@@ -145,6 +145,8 @@ type deletionPlan struct {
 	HasMore      bool                    `json:"has_more"`
 	// Positions, from cluster version 5, replaces the other fields if there is more than a page.
 	Positions []shardapi.ShardPosition `json:"positions,omitempty"`
+	// JobKey is random. An Idempotency-Key is unique only in the shard that records the plan, and only while it does.
+	JobKey [16]byte `json:"job_key,omitzero"`
 }
 
 func (s *Server) planFirstDeletion(c *call, isForced bool) (deletionPlan, error) {
@@ -153,17 +155,14 @@ func (s *Server) planFirstDeletion(c *call, isForced bool) (deletionPlan, error)
 		return plan, err
 	}
 	usage, err := s.backend.GetUsage(c.ctx, &shardapi.UsageCall{Namespace: c.Subject, Token: c.Claims.ID, TokenFamily: c.Claims.Family, ListsPositions: true})
-	return deletionPlan{Positions: usage.Positions}, err
+	return deletionPlan{Positions: usage.Positions, JobKey: model.NewTokenID(model.SystemShard)}, err
 }
 
 // runDeletionJobs fails only if it knows of no deletion. A shard that has failed may have deleted some.
 func (s *Server) runDeletionJobs(c *call, plan deletionPlan, template shardapi.ChangeCall) (api.NamespaceDeletion, error) {
 	job := &shardapi.DeletionCall{
-		Key: model.NewTokenID(model.SystemShard), Namespace: c.Subject, Positions: plan.Positions,
+		Key: plan.JobKey, Namespace: c.Subject, Positions: plan.Positions,
 		Target: c.addAuditRecord(c.Claims.NewTarget(c.Subject + "/")), Purges: template.Purges, SkipsProtected: template.SkipsProtected,
-	}
-	if template.Idempotency != nil {
-		job.Key = template.Idempotency.Key
 	}
 	result, err := s.backend.DeleteNamespace(c.ctx, job)
 	if err != nil && result.DeletedCount == 0 {
