@@ -230,6 +230,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A default branch named `refs/heads/NAME` became `NAME`](bugs/default-branch-with-ref-prefix.md)
 - [A merge refused its own default author](bugs/default-merge-author.md)
 - [The second push of `repo import --prune` overwrote other pushes](bugs/deferred-pruning-overwrote-push.md)
+- [The deletion of a namespace took another one's job for its own](bugs/deletion-job-key.md)
 - [A compaction expanded a repository 500 times](bugs/delta-expansion.md)
 - [The dirty pages of a checkpoint filled its worker's cgroup](bugs/dirty-checkpoint-pages.md)
 - [A transient disk error gave a push 500](bugs/disk-error-status.md)
