@@ -230,9 +230,10 @@ func (p *planner) balanceReplicas() {
 			}
 		}
 	}
+	isFilling := slices.ContainsFunc(eligible, func(m *member) bool { return m.replicaCount < lower })
 	for destinations := slices.Clone(eligible); movingCount < p.maxClusterMoves; {
-		if len(receivers) >= maxBalanceReceiverCount {
-			destinations = slices.DeleteFunc(destinations, func(m *member) bool { return !receivers[m] || m.replicaCount >= lower })
+		if isFilling && len(receivers) >= maxBalanceReceiverCount {
+			destinations = slices.DeleteFunc(destinations, func(m *member) bool { return !receivers[m] || m.replicaCount >= int(mean) })
 		}
 		if len(destinations) == 0 {
 			return
