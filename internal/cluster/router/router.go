@@ -7,7 +7,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/cowmap"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/support/wait"
@@ -47,7 +47,7 @@ type Router struct {
 	network   *transport.Network
 	directory model.Directory
 	routes    model.ShardTable[route]
-	latencies sync.Map // model.NodeID -> *nodeLatency
+	latencies cowmap.Map[model.NodeID, nodeLatency]
 }
 
 // route is what this node last learned about a shard.

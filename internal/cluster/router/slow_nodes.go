@@ -37,11 +37,7 @@ type nodeLatency struct {
 func isMuchLonger(duration, other time.Duration) bool { return duration > slowFactor*other+slowMargin }
 
 func (r *Router) getLatency(node model.NodeID) *nodeLatency {
-	value, found := r.latencies.Load(node)
-	if !found {
-		value, _ = r.latencies.LoadOrStore(node, new(nodeLatency))
-	}
-	return value.(*nodeLatency)
+	return r.latencies.GetOrCreate(node, func() *nodeLatency { return new(nodeLatency) })
 }
 
 func (l *nodeLatency) getReportWait(now time.Time) time.Duration {

@@ -19,6 +19,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/connlimit"
+	"gitfleet/internal/support/cowmap"
 	"gitfleet/internal/support/socket"
 	"gitfleet/internal/support/status"
 )
@@ -51,17 +52,17 @@ type Config struct {
 
 // Network connects a node to the others through one port with mutual TLS.
 type Network struct {
-	config     Config
-	privateKey ed25519.PrivateKey
-	listener   net.Listener
-	mux        *Mux
-	executor   *executor
-	streams    *streamService
-	relayDials *rate.Limiter
-	onMessage  atomic.Pointer[func(model.NodeID, []byte)]
-	onRefusal  atomic.Pointer[func(model.NodeID)]
-	// peers maps a model.NodeID, or the address of a seed, to its *peer.
-	peers       sync.Map
+	config      Config
+	privateKey  ed25519.PrivateKey
+	listener    net.Listener
+	mux         *Mux
+	executor    *executor
+	streams     *streamService
+	relayDials  *rate.Limiter
+	onMessage   atomic.Pointer[func(model.NodeID, []byte)]
+	onRefusal   atomic.Pointer[func(model.NodeID)]
+	peers       cowmap.Map[model.NodeID, peer]
+	seeds       cowmap.Map[string, peer]
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
@@ -158,16 +159,13 @@ func (n *Network) Peer(node model.NodeID) Endpoint {
 
 // Seed returns the endpoint of whichever cluster member listens on address.
 func (n *Network) Seed(address string) Endpoint {
-	found, _ := n.peers.LoadOrStore(address, &peer{network: n, seedAddress: address, redialBackoff: seedRedialBackoff})
-	return found.(*peer)
+	return n.seeds.GetOrCreate(address, func() *peer { return &peer{network: n, seedAddress: address, redialBackoff: seedRedialBackoff} })
 }
 
 func (n *Network) getPeer(node model.NodeID) *peer {
-	found, ok := n.peers.Load(node)
-	if !ok {
-		found, _ = n.peers.LoadOrStore(node, &peer{network: n, id: node, redialBackoff: redialBackoff, relayBackoff: relayBackoff})
-	}
-	return found.(*peer)
+	return n.peers.GetOrCreate(node, func() *peer {
+		return &peer{network: n, id: node, redialBackoff: redialBackoff, relayBackoff: relayBackoff}
+	})
 }
 
 // Send queues a copy of payload for another node without blocking. Messages may be lost.
