@@ -117,6 +117,7 @@ func (c *Conn) closeWithCause(cause error) {
 	}
 	c.closed, c.closeTime = true, time.Now()
 	c.endLifetime(cause)
+	c.writerSignal.Notify()
 	stream, outgoing, incoming := c.stream, c.outgoing, c.incoming
 	c.queue, c.outgoing, c.incoming = nil, nil, nil
 	c.queueEmptied.Broadcast()

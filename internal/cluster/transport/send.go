@@ -91,9 +91,9 @@ func (c *Conn) endWrite() {
 	}
 }
 
-// writeFrames is the writer goroutine. Each signal passes it the ownership of the output.
+// writeFrames is the writer goroutine. Each signal passes it the ownership of the output, or follows the end of c.lifetime.
 func (c *Conn) writeFrames() error {
-	for c.writerSignal.Wait(c.lifetime) {
+	for <-c.writerSignal; c.isOpen(); <-c.writerSignal {
 		// Runnable goroutines add their frames to this batch first.
 		runtime.Gosched()
 		c.mutex.Lock()
