@@ -32,6 +32,8 @@ import (
 const (
 	adminTokenPrefix = "gfadmin1_"
 
+	typicalCredentialBytes = 256
+
 	signatureSize  = 16
 	maxDecodedSize = maxPayloadSize + signatureSize
 )
@@ -280,7 +282,8 @@ func ParseAuthorization(header string) (token string, isBasic bool) {
 	if !strings.EqualFold(scheme, "Basic") {
 		return "", false
 	}
-	credentials, err := base64.StdEncoding.DecodeString(value)
+	var buffer [typicalCredentialBytes]byte
+	credentials, err := base64.StdEncoding.AppendDecode(buffer[:0], []byte(value))
 	if err != nil {
 		return "", true
 	}

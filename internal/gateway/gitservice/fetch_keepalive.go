@@ -18,32 +18,54 @@ import (
 // fetchKeepaliveInterval follows the first keepalive. Both intervals are well below the idle timeout of Node.js, which is 5 s.
 const fetchKeepaliveInterval = time.Second
 
-// startKeepalives keeps the connection of a slow fetch from being idle. The caller must not use
-// e.output until it has called stop, which may be repeated. It returns nil, or the prefix with
-// which the response has begun.
-func (e exchange) startKeepalives(ctx context.Context, call shardapi.FetchCall) (stop func() (sentPrefix []byte)) {
-	if call.ProtocolV2 && protocol.IsListRefsRequest(call.Body) { // A list of refs has no side band.
-		return func() []byte { return nil }
-	}
-	return e.scheduleKeepalives(ctx, call)
+// keepaliveSender keeps the connection of a slow fetch from being idle. The methods of nil do nothing.
+type keepaliveSender struct {
+	exchange
+	ctx   context.Context
+	call  shardapi.FetchCall
+	timer *time.Timer
+
+	mutex     sync.Mutex
+	isStopped bool
+	// cancel is nil until the timer has fired, so a fast fetch needs no context.
+	cancel     context.CancelFunc
+	running    sync.WaitGroup
+	sentPrefix []byte
 }
 
-func (e exchange) scheduleKeepalives(ctx context.Context, call shardapi.FetchCall) (stop func() (sentPrefix []byte)) {
-	ctx, cancel := context.WithCancel(ctx)
-	var sentPrefix []byte
-	var running sync.WaitGroup
-	running.Add(1)
-	timer := time.AfterFunc(keepaliveInterval, func() {
-		defer running.Done()
-		sentPrefix = e.sendKeepalives(ctx, call)
-	})
-	return func() []byte {
-		if cancel(); timer.Stop() {
-			running.Done()
-		}
-		running.Wait()
-		return sentPrefix
+// startKeepalives takes over e.output until the caller stops the result.
+func (e exchange) startKeepalives(ctx context.Context, call shardapi.FetchCall) *keepaliveSender {
+	if call.ProtocolV2 && protocol.IsListRefsRequest(call.Body) { // A list of refs has no side band.
+		return nil
 	}
+	sender := &keepaliveSender{exchange: e, ctx: ctx, call: call}
+	sender.timer = time.AfterFunc(keepaliveInterval, sender.runUnlessStopped)
+	return sender
+}
+
+func (s *keepaliveSender) runUnlessStopped() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isStopped {
+		var ctx context.Context
+		ctx, s.cancel = context.WithCancel(s.ctx)
+		s.running.Go(func() { s.sentPrefix = s.sendKeepalives(ctx, s.call) })
+	}
+}
+
+// stopSending returns nil, or the prefix with which the response has begun. It may be repeated.
+func (s *keepaliveSender) stopSending() (sentPrefix []byte) {
+	if s == nil {
+		return nil
+	}
+	s.timer.Stop()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isStopped = true; s.cancel != nil {
+		s.cancel()
+		s.running.Wait()
+	}
+	return s.sentPrefix
 }
 
 // sendKeepalives runs until ctx ends. A keepalive is valid only where the pack is expected, so

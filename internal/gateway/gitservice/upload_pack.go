@@ -51,8 +51,8 @@ func (c *Call) UploadPack(ctx context.Context, client FetchClient, input Input, 
 
 // answerFetch leaves a response without a pack to its caller, because it keeps call.Body in memory until it returns.
 func (e exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) (unsent *actorapi.FetchResponse, err error) {
-	stopKeepalives := e.startKeepalives(ctx, call)
-	defer stopKeepalives()
+	keepalives := e.startKeepalives(ctx, call)
+	defer keepalives.stopSending()
 	result, stream, err := e.planFetch(ctx, call)
 	var size int64
 	if stream != nil {
@@ -65,7 +65,7 @@ func (e exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) (uns
 	replan := func(skipsFirstVersion bool) (*packstream.Stream, error) {
 		return e.replanFetch(ctx, call, result, skipsFirstVersion)
 	}
-	switch sentPrefix := stopKeepalives(); {
+	switch sentPrefix := keepalives.stopSending(); {
 	case sentPrefix != nil:
 		return nil, e.finishSlowFetch(sentPrefix, result, stream, replan, err)
 	case err != nil:
