@@ -95,8 +95,8 @@ func (s *session) commitLFSObject(admin *client.Client, target *lfsExpectation, 
 	added := lfsObject{name: target.name, seed: byte(len(target.present)), size: []int{smallFileBytes, smallFileBytes, rowFileBytes, 2 * largeFileBytes}[s.random.IntN(4)]}
 	content, pointer := added.generate()
 	upload := s.repeatUntilAnswered(func() *history.Operation {
-		operation := history.Operation{Kind: history.CheckLFS, Start: s.getTime(), Message: "upload to " + target.name}
-		statusCode, _, err := s.sendLFS(http.MethodPut, target.name, pointer, content)
+		operation := history.Operation{Kind: history.CheckLFS, Start: s.getTime(), URL: s.pickEndpoint().URL, Message: "upload to " + target.name}
+		statusCode, _, err := s.sendLFS(http.MethodPut, operation.URL, target.name, pointer, content)
 		if statusCode != http.StatusOK {
 			operation.Outcome = history.Failed
 		}
@@ -120,8 +120,8 @@ func (s *session) commitLFSObject(admin *client.Client, target *lfsExpectation, 
 }
 
 // sendLFS transfers the object of pointer. It returns an error for a status that asks for a repetition.
-func (s *session) sendLFS(method, name string, pointer lfs.Pointer, content []byte) (statusCode int, body []byte, _ error) {
-	url := fmt.Sprintf("%s/%s.git/info/lfs/objects/%s?size=%d", s.pickEndpoint().URL, name, pointer.OID, pointer.Size)
+func (s *session) sendLFS(method, baseURL, name string, pointer lfs.Pointer, content []byte) (statusCode int, body []byte, _ error) {
+	url := fmt.Sprintf("%s/%s.git/info/lfs/objects/%s?size=%d", baseURL, name, pointer.OID, pointer.Size)
 	request, err := http.NewRequestWithContext(context.WithoutCancel(s.ctx), method, url, bytes.NewReader(content))
 	if err != nil {
 		return 0, nil, err
@@ -144,8 +144,8 @@ func (s *session) checkLFSObjects(expected *lfsExpectation) (err error) {
 		for _, object := range objects {
 			content, pointer := object.generate()
 			download := s.repeatUntilAnswered(func() *history.Operation {
-				operation := history.Operation{Kind: history.CheckLFS, Start: s.getTime(), Message: "download from " + expected.name}
-				actualCode, body, err := s.sendLFS(http.MethodGet, expected.name, pointer, nil)
+				operation := history.Operation{Kind: history.CheckLFS, Start: s.getTime(), URL: s.pickEndpoint().URL, Message: "download from " + expected.name}
+				actualCode, body, err := s.sendLFS(http.MethodGet, operation.URL, expected.name, pointer, nil)
 				if err != nil {
 					operation.Outcome = history.Failed
 				} else if actualCode != statusCode || statusCode == http.StatusOK && !bytes.Equal(body, content) {
