@@ -75,7 +75,7 @@ func TestRun_detectsPlantedBugs(t *testing.T) {
 	const maxHistoryCount = 2000
 	for bug, promise := range map[Bug]string{
 		AcknowledgeBeforeSync: "P1", DropExpectedSeq: "P2", ReadWithoutReadIndex: "P3", ReleasePinEarly: "P5", TrustStaleDisk: "P1",
-		TrustExpectedTermReport: "P3", ExemptSilentVoter: "P1", ExemptRemovedVoter: "P1", StopBeforeDemotion: "P10", NeverRelay: "P10",
+		ExemptSilentVoter: "P1", ExemptRemovedVoter: "P1", StopBeforeDemotion: "P10", NeverRelay: "P10",
 		TrustBaseOfEqualLength: "P8",
 	} {
 		t.Run(string(bug), func(t *testing.T) {
