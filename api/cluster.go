@@ -73,6 +73,21 @@ type Node struct {
 	Fault string `json:"fault,omitempty"`
 	// SecretFileError says why the node ignores the current content of its secret file.
 	SecretFileError string `json:"secret_file_error,omitempty"`
+	// Capacity is nil if the node did not answer, or runs an earlier release.
+	Capacity *NodeCapacity `json:"capacity,omitempty"`
+}
+
+// NodeCapacity describes the resources of a node, and its share of the repositories.
+type NodeCapacity struct {
+	DiskFreeBytes  int64 `json:"disk_free_bytes"`
+	DiskTotalBytes int64 `json:"disk_total_bytes"`
+	CPUCount       int   `json:"cpu_count"`
+	// CPUUsed is the number of CPUs that the node and its workers used, averaged over about 5 seconds.
+	CPUUsed float64 `json:"cpu_used"`
+	// RepositoryCount counts the live repositories of the shards that the node leads.
+	RepositoryCount int64 `json:"repository_count"`
+	// RepositoryBytes is the size of one copy of those shards' repositories, including deleted ones that are still stored.
+	RepositoryBytes int64 `json:"repository_bytes"`
 }
 
 // WaitingShards describes the shards that cannot elect a leader without nodes that do not run.

@@ -1198,6 +1198,19 @@ components:
         repair_deferred_until: { type: string, format: date-time, description: "Present during a maintenance, and for a node of a lost zone." }
         fault: { type: string, description: "Present if the node runs but refuses requests, because its disk or its workers make no progress. Its state is down or dead." }
         secret_file_error: { type: string, description: Present if the node ignores the current content of its secret file. }
+        capacity: { $ref: "#/components/schemas/NodeCapacity" }
+    NodeCapacity:
+      type: object
+      description: Present if the node has answered.
+      additionalProperties: false
+      required: [disk_free_bytes, disk_total_bytes, cpu_count, cpu_used, repository_count, repository_bytes]
+      properties:
+        disk_free_bytes: { type: integer, format: int64 }
+        disk_total_bytes: { type: integer, format: int64 }
+        cpu_count: { type: integer }
+        cpu_used: { type: number, description: "The CPUs that the node and its workers used, averaged over about 5 seconds." }
+        repository_count: { type: integer, format: int64, description: The live repositories of the shards that the node leads. }
+        repository_bytes: { type: integer, format: int64, description: "One copy of those shards' repositories, including deleted ones that are still stored." }
     WaitingShards:
       type: object
       description: Present while shards cannot elect a leader without nodes that do not run.

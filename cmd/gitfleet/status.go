@@ -29,11 +29,12 @@ func printCluster(table io.Writer, cluster *api.Cluster) {
 	fmt.Fprintf(table, "replicas\t%d of %d full\n", recovery.FullReplicas, recovery.ExpectedReplicas)
 	fmt.Fprintf(table, "placement leader\t%s\n", formatPlacementLeader(cluster))
 	fmt.Fprintf(table, "cluster version\t%s\n", formatVersion(cluster.ClusterVersion))
+	printTotals(table, cluster.Nodes)
 	printKeys(table, cluster)
-	fmt.Fprintln(table, "\nNODE\tSTATE\tZONE\tLEADERS\tREPLICAS\tURL\tVERSION")
+	fmt.Fprintln(table, "\nNODE\tSTATE\tZONE\tLEADERS\tREPLICAS\tURL\tVERSION\tDISK FREE\tCPUS USED\tREPOSITORIES")
 	for _, node := range cluster.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%s\n",
-			node.ID, node.State, cmp.Or(node.Zone, "-"), node.LeaderCount, node.ReplicaCount, node.URL, formatVersion(node.SupportedVersion))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n",
+			node.ID, node.State, cmp.Or(node.Zone, "-"), node.LeaderCount, node.ReplicaCount, node.URL, formatVersion(node.SupportedVersion), formatCapacity(node.Capacity))
 	}
 	for _, node := range cluster.Nodes {
 		if node.Fault != "" {
@@ -55,6 +56,30 @@ func printCluster(table io.Writer, cluster *api.Cluster) {
 	for _, shard := range cluster.UnhealthyShards {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", shard.Shard, formatLeader(shard), strings.Join(shard.Replicas, ","), strings.Join(shard.FullReplicas, ","))
 	}
+}
+
+const bytesPerGiB = 1 << 30
+
+// printTotals omits the disks and CPUs, which the nodes of one machine share.
+func printTotals(table io.Writer, nodes []api.Node) {
+	var repositoryCount, repositoryBytes int64
+	qualifier := ""
+	for _, node := range nodes {
+		if node.Capacity == nil {
+			qualifier = "at least "
+			continue
+		}
+		repositoryCount, repositoryBytes = repositoryCount+node.Capacity.RepositoryCount, repositoryBytes+node.Capacity.RepositoryBytes
+	}
+	fmt.Fprintf(table, "repositories\t%s%d, %.1f GiB before replication\n", qualifier, repositoryCount, float64(repositoryBytes)/bytesPerGiB)
+}
+
+func formatCapacity(capacity *api.NodeCapacity) string {
+	if capacity == nil {
+		return "-\t-\t-"
+	}
+	return fmt.Sprintf("%.1f of %.1f GiB\t%.1f of %d\t%d",
+		float64(capacity.DiskFreeBytes)/bytesPerGiB, float64(capacity.DiskTotalBytes)/bytesPerGiB, capacity.CPUUsed, capacity.CPUCount, capacity.RepositoryCount)
 }
 
 func formatLeader(shard api.UnhealthyShard) string {

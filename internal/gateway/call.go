@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
@@ -26,10 +27,11 @@ const jsonType = "application/json"
 type call struct {
 	requestRecord
 	gitservice.Call
-	ctx     context.Context
-	request *http.Request
-	writer  http.ResponseWriter
-	query   url.Values
+	ctx      context.Context
+	timeline *timeline.Timeline
+	request  *http.Request
+	writer   http.ResponseWriter
+	query    url.Values
 	// input is the decoded request body, if there is one.
 	input    any
 	hasBegun bool
@@ -45,7 +47,7 @@ type call struct {
 // serveCall runs handler and reports its error: as JSON, or by aborting a response that has begun.
 func (s *Server) serveCall(writer http.ResponseWriter, request *http.Request, class *gitservice.WorkClass, handler func(*call) error) {
 	ctx := &timeline.Timeline{Context: request.Context()}
-	c := &call{ctx: ctx, request: request, writer: writer, writeError: writeJSONError}
+	c := &call{ctx: ctx, timeline: ctx, request: request, writer: writer, writeError: writeJSONError}
 	c.requestRecord = s.newRequestRecord(request, class, &c.Call)
 	c.id = chooseRequestID(c.id)
 	header := writer.Header()
@@ -54,6 +56,7 @@ func (s *Server) serveCall(writer http.ResponseWriter, request *http.Request, cl
 	header.Set("Cache-Control", "no-store")
 	err := panics.CatchPanic(getPanicCode(request.Method != http.MethodGet), func() error { return handler(c) })
 	if err != nil && !c.hasBegun {
+		c.setServerTiming()
 		c.statusCode = c.writeError(writer, err)
 	}
 	c.recordOutcome(ctx, err)
@@ -153,7 +156,12 @@ func (c *call) beginResponse(statusCode int, contentType string) {
 	if contentType != "" {
 		c.writer.Header().Set("Content-Type", contentType)
 	}
+	c.setServerTiming()
 	c.writer.WriteHeader(statusCode)
+}
+
+func (c *call) setServerTiming() {
+	c.writer.Header().Set(timeline.ServerTimingHeader, c.timeline.FormatServerTiming(time.Since(c.start)))
 }
 
 func (c *call) sendJSON(statusCode int, body any) error {

@@ -52,6 +52,7 @@ func (s *Server) serveGit(writer http.ResponseWriter, httpRequest *http.Request,
 	request.Input.Body = openBody(ctx, writer, httpRequest)
 	record := s.newRequestRecord(httpRequest, operation.GetWorkClass(), &c.call)
 	record.repository = name
+	response.ReportTiming(ctx, record.start)
 	err := panics.CatchPanic(getPanicCode(operation == smarthttp.Push), func() error {
 		// A fenced node refuses before the challenge.
 		if err := s.config.Network.GetFault(); err != nil {

@@ -268,6 +268,7 @@ func (n *node) startReplication() (err error) {
 	}
 	n.placement = placement.Start(placement.Config{
 		Identity: n.identity, Seeds: n.config.Seeds, Directory: n.directory, Network: n.network, Host: n.host, Receiver: receiver,
+		SampleResources: n.startResourceSampling(), GetShardUsage: n.replicas.GetUsage,
 		Shards: n.replicas, Copies: n.owner, IsReachable: n.connectionProbe.HasPassed,
 		GracePeriod: n.config.GracePeriod, ZoneGracePeriod: n.config.ZoneGracePeriod, MaxMovesPerNode: n.config.MaxMoves, OnRejected: n.reportFailure,
 	})

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/threads"
+	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -77,7 +78,9 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 			return lease{}, err
 		}
 	}
+	start := time.Now()
 	acquiredProcess, err := e.acquireProcess(ctx, chosen.affinity)
+	timeline.RecordStage(ctx, "worker-start", start)
 	if err != nil {
 		e.returnProcess(nil, affinity{})
 		permit.Release()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/procfs"
 
 	"gitfleet/internal/worker/actorapi"
@@ -112,6 +113,29 @@ func (p *process) reportStart() {
 	usage.processes.Store(p, nil)
 }
 
+// ReadCPUSeconds returns the CPU time of the running and exited workers of this process. It wakes none of them.
+func ReadCPUSeconds() float64 {
+	for key := range usage.processes.Range {
+		p := key.(*process)
+		if p.reported.mutex.Lock(); !p.reported.isFinal {
+			p.reportCPUSeconds()
+		}
+		p.reported.mutex.Unlock()
+	}
+	var sample dto.Metric
+	_ = cpuSeconds.Write(&sample) // A counter without an exemplar never fails.
+	return sample.GetCounter().GetValue()
+}
+
+// reportCPUSeconds needs p.reported.mutex.
+func (p *process) reportCPUSeconds() {
+	if directory, err := procfs.NewProc(p.getPID()); err == nil {
+		if stat, err := directory.Stat(); err == nil {
+			p.reported.setCPUSeconds(stat.CPUTime())
+		}
+	}
+}
+
 func (p *process) reportUsage() {
 	// The timeout includes the wait for the mutex, so that concurrent scrapes time out together.
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
@@ -121,11 +145,7 @@ func (p *process) reportUsage() {
 	if p.reported.isFinal {
 		return
 	}
-	if directory, err := procfs.NewProc(p.getPID()); err == nil {
-		if stat, err := directory.Stat(); err == nil {
-			p.reported.setCPUSeconds(stat.CPUTime())
-		}
-	}
+	p.reportCPUSeconds()
 	if p.group != nil {
 		usage.recordPeak(p.group.ReadUsage().PeakBytes)
 	}

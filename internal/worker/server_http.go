@@ -13,6 +13,7 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/worker/actor"
 	"gitfleet/internal/worker/content"
 )
@@ -25,8 +26,8 @@ func serveHTTP(listener net.Listener, host *actor.Host, runCall callRunner) {
 			http.DefaultServeMux.ServeHTTP(w, r)
 			return
 		}
-		output := &trackingWriter{ResponseWriter: w, host: host}
-		err := runCall(r.Context(), func(ctx context.Context) error { return serveContent(output, r.WithContext(ctx), host) })
+		output := &trackingWriter{ResponseWriter: w, host: host, stages: &timeline.Timeline{Context: r.Context()}}
+		err := runCall(output.stages, func(ctx context.Context) error { return serveContent(output, r.WithContext(ctx), host) })
 		if err != nil && output.hasOutput {
 			panic(http.ErrAbortHandler)
 		} else if err != nil {
@@ -44,11 +45,15 @@ func serveHTTP(listener net.Listener, host *actor.Host, runCall callRunner) {
 type trackingWriter struct {
 	http.ResponseWriter
 	host      *actor.Host
+	stages    *timeline.Timeline
 	hasOutput bool
 }
 
 func (w *trackingWriter) Write(data []byte) (int, error) {
 	w.host.VerifyReads()
+	if !w.hasOutput {
+		w.stages.WriteStages(w.Header())
+	}
 	w.hasOutput = true
 	return w.ResponseWriter.Write(data)
 }

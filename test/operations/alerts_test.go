@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,19 @@ func TestExampleAlerts_useExportedMetrics(t *testing.T) {
 	require.NotEmpty(t, used)
 
 	node := testcluster.Start(t, testcluster.Options{NodeCount: 1}).Nodes[0]
+	node.Send(http.MethodGet, "/v1/repos/team/absent", nil) // A counter of errors exists from the first error.
 	exported := metricPattern.FindAllString(string(node.Send(http.MethodGet, "/metrics", nil).Body), -1)
 	require.Subset(t, exported, used)
+}
+
+func TestExampleAlerts_linkToRunbookEntries(t *testing.T) {
+	rules, err := os.ReadFile("../../deploy/alerts.yml")
+	require.NoError(t, err)
+	runbook, err := os.ReadFile("../../docs/runbook.md")
+	require.NoError(t, err)
+	links := regexp.MustCompile(`runbook_url: docs/runbook.md#(\S+)`).FindAllStringSubmatch(string(rules), -1)
+	require.Len(t, links, strings.Count(string(rules), "- alert: "))
+	for _, link := range links {
+		require.Contains(t, strings.ReplaceAll(strings.ToLower(string(runbook)), " ", "-"), "\n##-"+link[1]+"\n")
+	}
 }

@@ -59,8 +59,32 @@ func TestReview(t *testing.T) {
 		"labels":     testConcurrentLabelChangesAreKept,
 		"raw":        testRawFileHonorsRangeAndETag,
 		"archive":    testCachedArchivesAgreeWithGit,
+		"timing":     testResponsesReportTheirTiming,
 		"import":     testImportDownloadsOnlyNewObjects,
 	})
+}
+
+func TestStatusReportsCapacity(t *testing.T) {
+	f := startFixture(t)
+	for index := range 10 {
+		f.createWithReadme(fmt.Sprint("team-", index%3, "/app-", index))
+	}
+	f.requireStatus(204, f.AdminToken, "DELETE", "/v1/repos/team-0/app-0", nil)
+	f.WaitForStatus(func(cluster *api.Cluster) bool {
+		var repositoryCount, repositoryBytes int64
+		for _, node := range cluster.Nodes {
+			if node.Capacity == nil {
+				return false
+			}
+			require.Positive(t, node.Capacity.CPUCount)
+			require.Positive(t, node.Capacity.DiskFreeBytes)
+			require.Greater(t, node.Capacity.DiskTotalBytes, node.Capacity.DiskFreeBytes)
+			repositoryCount, repositoryBytes = repositoryCount+node.Capacity.RepositoryCount, repositoryBytes+node.Capacity.RepositoryBytes
+		}
+		return repositoryCount == 9 && repositoryBytes > 0
+	})
+	f.requireStatus(200, f.AdminToken, "GET", "/v1/cluster", nil)
+	require.Regexp(t, `\d GiB +[\d.]+ of \d+ +\d+\n`, f.newCommandLine().runCommand("status"))
 }
 
 func (f *fixture) newAdminClient() *client.Client {
@@ -244,4 +268,13 @@ func testImportDownloadsOnlyNewObjects(f *fixture, namespace string) {
 	config, err := os.ReadFile(configPaths[0])
 	require.NoError(f.t, err)
 	require.NotContains(f.t, string(config), source.Directory, "a source URL can contain credentials")
+}
+
+func testResponsesReportTheirTiming(f *fixture, namespace string) {
+	name := namespace + "/app"
+	f.createWithReadme(name)
+	for _, path := range []string{"/v1/repos/" + name + "/tree", "/v1/repos/" + name + "-absent", "/" + name + ".git/info/refs?service=git-receive-pack"} {
+		timing := f.sendRequest(f.AdminToken, "GET", path, nil).Header.Get("Server-Timing")
+		require.Regexp(f.t, `^([a-z-]+(;desc="[^"]+")?;dur=\d+\.\d, )*total;dur=\d+\.\d$`, timing)
+	}
 }

@@ -216,6 +216,16 @@ type description struct {
 	// Reachable and Unreachable are those of a report.
 	Reachable   []model.NodeID `msg:"h,omitempty"`
 	Unreachable []model.NodeID `msg:"u,omitempty"`
+	// Resources is omitted by a release that does not support cluster version 5.
+	Resources *Resources `msg:"rs,omitempty"`
+}
+
+// Resources is the source of api.NodeCapacity.
+type Resources struct {
+	DiskFreeBytes, DiskTotalBytes    int64
+	CPUCount                         int
+	UsedMillicores                   int64
+	RepositoryCount, RepositoryBytes int64
 }
 
 type queryRequest struct {

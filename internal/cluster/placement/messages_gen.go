@@ -10,6 +10,103 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Resources) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "DiskFreeBytes"
+	o = append(o, 0x86, 0xad, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x72, 0x65, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.DiskFreeBytes)
+	// string "DiskTotalBytes"
+	o = append(o, 0xae, 0x44, 0x69, 0x73, 0x6b, 0x54, 0x6f, 0x74, 0x61, 0x6c, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.DiskTotalBytes)
+	// string "CPUCount"
+	o = append(o, 0xa8, 0x43, 0x50, 0x55, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.CPUCount)
+	// string "UsedMillicores"
+	o = append(o, 0xae, 0x55, 0x73, 0x65, 0x64, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x63, 0x6f, 0x72, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.UsedMillicores)
+	// string "RepositoryCount"
+	o = append(o, 0xaf, 0x52, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x6f, 0x72, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.RepositoryCount)
+	// string "RepositoryBytes"
+	o = append(o, 0xaf, 0x52, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.RepositoryBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Resources) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "DiskFreeBytes":
+			z.DiskFreeBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskFreeBytes")
+				return
+			}
+		case "DiskTotalBytes":
+			z.DiskTotalBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskTotalBytes")
+				return
+			}
+		case "CPUCount":
+			z.CPUCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CPUCount")
+				return
+			}
+		case "UsedMillicores":
+			z.UsedMillicores, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UsedMillicores")
+				return
+			}
+		case "RepositoryCount":
+			z.RepositoryCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepositoryCount")
+				return
+			}
+		case "RepositoryBytes":
+			z.RepositoryBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepositoryBytes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Resources) Msgsize() (s int) {
+	s = 1 + 14 + msgp.Int64Size + 15 + msgp.Int64Size + 9 + msgp.IntSize + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 16 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z activateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -236,8 +333,8 @@ func (z *callerInfo) Msgsize() (s int) {
 func (z *description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.HasReachedSeed == false {
 		zb0001Len--
@@ -254,6 +351,10 @@ func (z *description) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Unreachable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Resources == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -311,6 +412,19 @@ func (z *description) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
 			for za0005 := range z.Unreachable {
 				o = msgp.AppendUint64(o, uint64(z.Unreachable[za0005]))
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "rs"
+			o = append(o, 0xa2, 0x72, 0x73)
+			if z.Resources == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Resources.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Resources")
+					return
+				}
 			}
 		}
 	}
@@ -452,6 +566,23 @@ func (z *description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Unreachable[za0005] = model.NodeID(zb0007)
 				}
 			}
+		case "rs":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Resources = nil
+			} else {
+				if z.Resources == nil {
+					z.Resources = new(Resources)
+				}
+				bts, err = z.Resources.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Resources")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -477,7 +608,12 @@ func (z *description) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0002) + msgp.Int64Size
 		}
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size))
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 3
+	if z.Resources == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Resources.Msgsize()
+	}
 	return
 }
 

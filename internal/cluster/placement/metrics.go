@@ -27,6 +27,9 @@ var (
 	degradedShardsGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "gitfleet_placement_degraded_shards", Help: "Shards with a replica on a down or dead node that is not in maintenance.",
 	})
+	underReplicatedShardsGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_placement_under_replicated_shards", Help: "under_replicated_shards of the status, on the placement leader. It is up to 30 s old.",
+	})
 	leaderlessReplicasGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "gitfleet_placement_leaderless_replicas", Help: "Local replicas that follow no leader, excluding those being added or removed.",
 	})

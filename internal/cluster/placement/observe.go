@@ -27,6 +27,7 @@ type observation struct {
 	// supportedVersions and keys have an entry for each node that responded.
 	supportedVersions map[model.NodeID]model.ClusterVersion
 	keys              map[model.NodeID]nodeKeys
+	resources         map[model.NodeID]*Resources
 	// clusterVersion and retirements are those of the map, as far as every node that responded acts on them.
 	clusterVersion model.ClusterVersion
 	retirements    map[string]int64
@@ -82,7 +83,7 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 	observed := &observation{
 		responded: map[model.NodeID]bool{}, supportedVersions: map[model.NodeID]model.ClusterVersion{}, keys: map[model.NodeID]nodeKeys{},
 		faults: map[model.NodeID]string{}, hasFailed: map[model.NodeID]bool{}, replicas: make([][]replicaState, len(m.Shards)),
-		clusterVersion: m.ClusterVersion, retirements: maps.Clone(m.Retirements),
+		clusterVersion: m.ClusterVersion, retirements: maps.Clone(m.Retirements), resources: map[model.NodeID]*Resources{},
 	}
 	votes := livenessVotes{}
 	for _, answer := range answers {
@@ -92,7 +93,7 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 		}
 		observed.responded[answer.Node] = true
 		observed.supportedVersions[answer.Node] = described.CallerInfo.SupportedVersion
-		observed.keys[answer.Node] = described.CallerInfo.Keys
+		observed.keys[answer.Node], observed.resources[answer.Node] = described.CallerInfo.Keys, described.Resources
 		observed.omitUnappliedChanges(m.GetNode(answer.Node), described)
 		for _, replica := range described.Replicas {
 			observed.replicas[replica.Shard] = append(observed.replicas[replica.Shard], replica)
@@ -170,7 +171,7 @@ func (s *Service) handleDescribe(context.Context, *empty) (*description, error) 
 func (s *Service) describeNode() *description {
 	view := s.getMap()
 	described := &description{CallerInfo: s.getCallerInfo(), IsReady: s.IsReady(), ShardCount: len(view.Shards), HasReachedSeed: s.hasReachedSeed.Load()}
-	described.Retirements = view.Retirements
+	described.Retirements, described.Resources = view.Retirements, s.getResources()
 	described.Reachable, described.Unreachable = s.classifyPeers()
 	for shard, group := range s.iterateGroups {
 		state := group.GetStatus()

@@ -69,6 +69,9 @@ type Config struct {
 	Receiver *Receiver
 	Shards   DataShards
 	Copies   CopyGuard
+	// SampleResources, which may be nil, returns the disk and CPU fields. GetShardUsage supplies the others.
+	SampleResources func() Resources
+	GetShardUsage   func(model.ShardID) model.Usage
 	// GracePeriod is how long a node is down before its replicas are replaced.
 	GracePeriod time.Duration
 	// ZoneGracePeriod is the same for the nodes of a lost zone.
@@ -90,6 +93,7 @@ type Service struct {
 
 	leader      leaderState
 	statusCache statusCache
+	resources   resourceSampler
 	prepared    preparedMap
 	keyLease    keyLease
 	// recoveryMutex serializes storeRecoveries.
@@ -169,6 +173,7 @@ func Start(config Config) *Service {
 	s.tasks.Go(func() { s.runLeaderDiscovery(ctx) })
 	s.tasks.Go(func() { s.capacity.Run(ctx) })
 	s.tasks.Go(func() { s.runWaitingShardChecks(ctx) })
+	s.tasks.Go(func() { s.runReplicationChecks(ctx) })
 	return s
 }
 

@@ -168,6 +168,7 @@ func summarizeNodes(m *plan.Map, members []model.NodeID, observed *observation, 
 			State:       getNodeState(&node, replicaCounts[id] > 0),
 			LeaderCount: leaderCounts[node.Name], ReplicaCount: replicaCounts[id],
 			SupportedVersion: int(observed.supportedVersions[id]), Fault: observed.faults[id], SecretFileError: observed.keys[id].FileError,
+			Capacity: observed.resources[id].describeCapacity(),
 		}
 		if node.DeferralEnd != 0 {
 			nodes[i].Maintenance, nodes[i].RepairDeferredUntil = node.InMaintenance, new(time.UnixMilli(node.DeferralEnd).UTC())

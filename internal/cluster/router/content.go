@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -40,6 +41,9 @@ func (r *Router) RequestContent(ctx context.Context, target shardapi.Target, req
 			request, err := http.NewRequestWithContext(ctx, http.MethodPost, shardapi.ContentPath, bytes.NewReader(call))
 			if err == nil {
 				response, err = r.network.DoHTTP(node, request)
+			}
+			if err == nil {
+				timeline.ReadStages(ctx, response.Header)
 			}
 			return err
 		})

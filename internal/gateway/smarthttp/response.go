@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"net/http"
 	"os"
+	"time"
 
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/socket"
+	"gitfleet/internal/support/timeline"
 )
 
 // Field is a header field. Its value is sent without validation.
@@ -47,6 +49,14 @@ type Response struct {
 	// closesConnection is set if even a response that does not end its command closes the connection.
 	closesConnection bool
 	hasBegun         bool
+	// stages is nil unless the response reports the time since start.
+	stages *timeline.Timeline
+	start  time.Time
+}
+
+// ReportTiming adds the header Server-Timing to each response except a challenge or a refusal, which must stay cheap.
+func (r *Response) ReportTiming(stages *timeline.Timeline, start time.Time) {
+	r.stages, r.start = stages, start
 }
 
 // NewResponse returns a Response on writer.
@@ -69,6 +79,9 @@ func (r *Response) writeHead(header Header) {
 	r.hasBegun = true
 	const typicalFieldCount = 6
 	fields := header.AppendFields(make([]httpserver.Field, 0, typicalFieldCount))
+	if r.stages != nil && header.StatusCode != http.StatusUnauthorized && header.StatusCode != http.StatusTooManyRequests {
+		fields = append(fields, Field{timeline.ServerTimingHeader, r.stages.FormatServerTiming(time.Since(r.start))})
+	}
 	httpserver.WriteHead(r.ResponseWriter, header.GetStatusCode(), header.ContentLength, fields)
 }
 

@@ -205,3 +205,11 @@ func (c *Catalog) HasUncountedRecords() bool {
 	}
 	return false
 }
+
+// SumCountedUsage adds up GetCountedUsage of all namespaces.
+func (c *Catalog) SumCountedUsage() (total model.Usage) {
+	for _, usage := range scanRows[model.Usage](&c.overlay, usageTable, "") {
+		total.Add(*usage, 1)
+	}
+	return total
+}

@@ -36,6 +36,7 @@ type Observer interface {
 type Replica struct {
 	// DiskPressureTask is notified every few seconds while the disk refuses extents. The owner starts it.
 	DiskPressureTask wait.Task
+	usageSample      atomic.Pointer[usageSample]
 
 	id       model.ShardID
 	config   Config

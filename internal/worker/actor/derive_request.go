@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"gitfleet/internal/support/budget"
+	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -19,6 +20,7 @@ const (
 
 // awaitDerived returns the data of a derived result. Concurrent callers share one response.
 func (h *Host) awaitDerived(ctx context.Context, request *actorapi.DeriveRequest) ([]byte, error) {
+	defer timeline.RecordStage(ctx, "derive", time.Now())
 	defer h.deriveWaitCount.Add(-1)
 	if h.deriveWaitCount.Add(1) > maxDeriveWaitCount {
 		if err := h.requireExclusive("many calls wait for derived results"); err != nil {

@@ -299,6 +299,20 @@ class Token(Model):
     expires_at: datetime
 
 
+class NodeCapacity(Model):
+    """Present if the node has answered."""
+
+    disk_free_bytes: int
+    disk_total_bytes: int
+    cpu_count: int
+    cpu_used: float
+    """The CPUs that the node and its workers used, averaged over about 5 seconds."""
+    repository_count: int
+    """The live repositories of the shards that the node leads."""
+    repository_bytes: int
+    """One copy of those shards' repositories, including deleted ones that are still stored."""
+
+
 class Node(Model):
     id: str
     url: str
@@ -319,6 +333,8 @@ class Node(Model):
     """
     secret_file_error: str | None = Field(default=None)
     """Present if the node ignores the current content of its secret file."""
+    capacity: NodeCapacity | None = Field(default=None)
+    """Present if the node has answered."""
 
 
 class Recovery(Model):

@@ -2,7 +2,8 @@
 
 /**
  * @typedef {{id: string, url: string, zone: string, state: string, fault?: string, secret_file_error?: string,
- *   leader_count: number, replica_count: number}} ClusterNode
+ *   leader_count: number, replica_count: number,
+ *   capacity?: {disk_free_bytes: number, cpu_count: number, cpu_used: number, repository_count: number}}} ClusterNode
  * @typedef {{shard: number, leader: string, unknown?: boolean, replicas: string[], full_replicas: string[],
  *   unreachable_replicas?: string[]}} UnhealthyShard
  * @typedef {{moving_shards: number, full_replicas: number, expected_replicas: number, balanced: boolean}} Recovery

@@ -1,7 +1,7 @@
 // Renders nodes, shard health and recovery progress.
 
 import { createBadge, createElement, createFigure, createNote, createTable, updateContent } from "./dom.js";
-import { formatNumber } from "./format.js";
+import { formatNumber, formatSize } from "./format.js";
 
 /** @import { Cluster, ClusterNode, UnhealthyShard } from "./api.js" */
 /** @import { Rates } from "./traffic.js" */
@@ -99,8 +99,12 @@ export function renderNodes(nodes, ratesByNode) {
       node.replica_count,
       ratesByNode.get(node.id)?.requests ?? NaN,
       ratesByNode.get(node.id)?.errors ?? NaN,
+      node.capacity ? formatSize(node.capacity.disk_free_bytes) : "–",
+      node.capacity ? `${node.capacity.cpu_used.toFixed(1)} of ${node.capacity.cpu_count}` : "–",
+      node.capacity?.repository_count ?? NaN,
     ]);
-  updateContent("nodes", createTable(["Node", "State", "Zone", "Leaders", "Replicas", "Requests/s", "Errors/s"], rows, "No node is known."));
+  const headings = ["Node", "State", "Zone", "Leaders", "Replicas", "Requests/s", "Errors/s", "Disk free", "CPUs used", "Repositories"];
+  updateContent("nodes", createTable(headings, rows, "No node is known."));
 }
 
 /** @param {Cluster} cluster */

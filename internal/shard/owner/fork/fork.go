@@ -3,6 +3,7 @@ package fork
 import (
 	"context"
 	"slices"
+	"time"
 
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
@@ -10,6 +11,7 @@ import (
 	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -73,6 +75,7 @@ func (l Leader) CreateFork(ctx context.Context, call *shardapi.CreateCall, repos
 }
 
 func (l Leader) addPin(ctx context.Context, call *PinCall) (*pinResponse, error) {
+	defer timeline.RecordStage(ctx, "pin", time.Now())
 	return l.State.pins.submitPin(call.Key, func(pins *catalog.AddPins) ([]pinResponse, error) { return l.CommitPins(ctx, pins) })
 }
 

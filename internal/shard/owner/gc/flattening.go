@@ -9,6 +9,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/owner/kernel"
+	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -55,6 +56,7 @@ func (l Leader) flattenBeforeFork(ctx context.Context, parent *model.RepoState) 
 		l.service.keptLineages.Add(key, struct{}{})
 		return
 	}
+	defer timeline.RecordStage(ctx, "flatten", time.Now())
 	// A collection excludes the flattening, and another one can start before the compaction does.
 	collectionContext, cancel := context.WithTimeout(ctx, MaxCollectionWait)
 	defer cancel()

@@ -8,6 +8,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/timeline"
 )
 
 func (s *Service) serveContent(w http.ResponseWriter, request *http.Request) error {
@@ -19,7 +20,7 @@ func (s *Service) serveContent(w http.ResponseWriter, request *http.Request) err
 	if err != nil {
 		return err
 	}
-	ctx := request.Context()
+	ctx := &timeline.Timeline{Context: request.Context()}
 	repository, err := l.ReadRepository(ctx, &call.Target)
 	if err != nil {
 		return err
@@ -31,7 +32,9 @@ func (s *Service) serveContent(w http.ResponseWriter, request *http.Request) err
 		return err
 	}
 	defer response.Body.Close()
+	timeline.ReadStages(ctx, response.Header)
 	maps.Copy(w.Header(), response.Header)
+	ctx.WriteStages(w.Header())
 	w.WriteHeader(response.StatusCode)
 	// The gateway reads at the worker's speed, whatever that of its client.
 	_, err = io.Copy(w, response.Body)
