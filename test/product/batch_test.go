@@ -4,10 +4,13 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,11 +18,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/test/testcluster"
 )
 
-var batchTaskCount = flag.Int("batch-tasks", 6, "number of tasks in TestBatchExample")
+var batchTaskCount = flag.Int("batch-tasks", 4, "number of tasks in TestBatchExample")
 
 // This test follows docs/batches.md.
 func TestBatchExample(t *testing.T) {
@@ -36,7 +40,7 @@ func TestBatchExample(t *testing.T) {
 	diagnostics, err := operator.tryProgram("", "sh", "-c", `"$0" repo import "$1" baselines/app 2>&1`, testcluster.GetExecutable(t), app.Directory)
 	require.NoError(t, err)
 	require.Contains(t, diagnostics, `Not imported: the submodule "lib" at "../lib"`)
-	token := operator.runCommand("token", "create", "--namespace=eval", "--access=write", "--read-repo=baselines/app,baselines/lib")
+	token := operator.runCommand("token", "create", "--namespace=eval", "--access=write", "--read-namespace=baselines")
 
 	// Within one namespace, the relative URL needs no configuration.
 	fork := runJSON[api.Repository](operator, "repo", "fork", "baselines/app", "baselines/fork", "--read-repo=baselines/lib")
@@ -50,38 +54,80 @@ func TestBatchExample(t *testing.T) {
 		"baseline": "baselines/app", "tasks": tasks, "submodules": []any{map[string]string{"name": "lib", "path": "vendor/lib", "baseline": "baselines/lib"}},
 	})
 	require.NoError(t, err)
-	harness, outputDirectory := commandLine{t, []string{"GITFLEET_URL=" + f.Nodes[1].URL, "GITFLEET_TOKEN=" + strings.TrimSpace(token)}}, t.TempDir()
-	output, err := harness.tryProgram(string(manifest), prerequisite.RequireProgram(t, "python3"), "../../examples/batch/batch.py", "/dev/stdin", "eval", outputDirectory)
-	require.NoError(t, err)
-	t.Log("\n" + output)
+	harness, python := newPythonHarness(t, f.Nodes[1].URL, strings.TrimSpace(token))
+	outputDirectory, cursorDirectory := t.TempDir(), t.TempDir()
+	startGrader := func(partitionIndex int) (stop func()) {
+		grader := exec.Command(python, "../../examples/batch/grader.py", "eval", filepath.Join(cursorDirectory, fmt.Sprint(partitionIndex)), fmt.Sprintf("--partition=%d/2", partitionIndex))
+		grader.Env, grader.Stderr = gittest.BuildEnvironment(harness.environment...), os.Stderr
+		require.NoError(t, grader.Start())
+		return func() { _, _ = grader.Process.Kill(), grader.Wait() }
+	}
+	// Each run kills its graders, and the next one restarts them with their cursors.
+	runBatch := func(program ...string) {
+		defer startGrader(0)()
+		defer startGrader(1)()
+		output, err := harness.tryProgram(string(manifest), python, append(program, "/dev/stdin", "eval", outputDirectory, "--grade-timeout=120")...)
+		require.NoError(t, err)
+		t.Log("\n" + output)
+		encoded, err := os.ReadFile(filepath.Join(outputDirectory, "grades.json"))
+		require.NoError(t, err)
+		require.Equal(t, slices.Repeat([]string{"pass"}, len(tasks)), slices.Collect(maps.Values(decodeJSON[map[string]string](t, encoded))))
+	}
+	runBatch("../../examples/batch/batch.py")
+	runBatch("-c", crashingAgentProgram)
 	for index := range *batchTaskCount {
 		patch, err := os.ReadFile(filepath.Join(outputDirectory, fmt.Sprintf("task-%d.patch", index)))
 		require.NoError(t, err)
 		require.Contains(t, string(patch), fmt.Sprintf("+task-%d saw %d commits\n", index, 2*(index%versionCount+1)))
 	}
 	app.RunGit("apply", filepath.Join(outputDirectory, "task-0.patch"))
-	require.Empty(t, runJSON[[]api.Repository](harness, "repo", "list"))
+	require.Empty(t, runJSON[[]api.Repository](harness, "repo", "list", "eval"))
 }
+
+// newPythonHarness returns an environment that has the Python client and the command gitfleet.
+func newPythonHarness(t *testing.T, urls, token string) (harness commandLine, python string) {
+	directory := t.TempDir()
+	require.NoError(t, os.Symlink(testcluster.GetExecutable(t), filepath.Join(directory, "gitfleet")))
+	return commandLine{t, []string{
+		"GITFLEET_URL=" + urls, "GITFLEET_TOKEN=" + token, "PATH=" + directory + ":" + os.Getenv("PATH"),
+		"PYTHONPATH=../../clients/python/src:../../examples/batch", "PYTHONDONTWRITEBYTECODE=1", "no_proxy=*",
+	}}, prerequisite.RequireProgram(t, "../../bin/python/bin/python")
+}
+
+// crashingAgentProgram runs the example with an agent that counts all commits that it can fetch, and loses its first sandbox.
+const crashingAgentProgram = `
+import batch
+
+def run_agent(sandbox: batch.Sandbox) -> None:
+    answer = sandbox.directory / "answer.txt"
+    if not answer.exists():
+        count_commits = "git fetch --quiet --depth=1000 origin '+refs/*:refs/all/*' && git rev-list --all"
+        commits = sandbox.run_program("sh", "-c", count_commits) + sandbox.run_program("git", "submodule", "--quiet", "foreach", count_commits)
+        answer.write_text(f"{sandbox.task.id} saw {len(commits.split())} commits\n")
+        sandbox.save_workspace()
+        raise RuntimeError("the sandbox was lost")
+    sandbox.run_program("git", "add", "answer.txt")
+    sandbox.run_program("git", "commit", "--message=Answer")
+    sandbox.run_program("sh", "-c", "! git push origin HEAD:refs/submissions/final && git push origin HEAD:refs/heads/result")
+
+batch.run_agent = run_agent
+batch.main()
+`
 
 // customAgentProgram runs the example with an agent that pushes twice, or never in the task "idle".
 const customAgentProgram = `
-import signal, sys, tempfile
-from pathlib import Path
-sys.path.insert(0, "../../examples/batch")
+import signal
 import batch
 
-def run_agent(self: batch.Batch, sandbox: batch.Sandbox) -> None:
-    token = sandbox.repository["token"]
-    with tempfile.TemporaryDirectory() as directory:
-        batch.run_git(directory, token, "clone", self.get_remote(sandbox.repository["name"]), ".")
-        for content in [] if sandbox.task_id == "idle" else ["draft", "final"]:
-            Path(directory, "answer.txt").write_text(content)
-            batch.run_git(directory, token, "add", "answer.txt")
-            batch.run_git(directory, token, "commit", "--message=Answer")
-            batch.run_git(directory, token, "push", "origin", "HEAD:refs/heads/result")
+def run_agent(sandbox: batch.Sandbox) -> None:
+    for content in [] if sandbox.task.id == "idle" else ["draft", "final"]:
+        (sandbox.directory / "answer.txt").write_text(content)
+        sandbox.run_program("git", "add", "answer.txt")
+        sandbox.run_program("git", "commit", "--message=Answer")
+        sandbox.run_program("git", "push", "origin", "HEAD:refs/heads/result")
 
 signal.alarm(120)
-batch.Batch.run_agent = run_agent
+batch.run_agent = run_agent
 batch.main()
 `
 
@@ -92,9 +138,9 @@ func TestBatchExampleCollectsLastPushAndReportsAgentWithoutResult(t *testing.T) 
 	f.newCommandLine().runCommand("repo", "import", source.Directory, "eval/app")
 	outputDirectory := t.TempDir()
 	runTask := func(urls, taskID string) error {
-		harness := commandLine{t, []string{"GITFLEET_URL=" + urls, "GITFLEET_TOKEN=" + f.AdminToken}}
+		harness, python := newPythonHarness(t, urls, f.AdminToken)
 		manifest := fmt.Sprintf(`{"baseline": "eval/app", "tasks": {%q: %q}}`, taskID, commit)
-		_, err := harness.tryProgram(manifest, prerequisite.RequireProgram(t, "python3"), "-B", "-c", customAgentProgram, "/dev/stdin", "eval", outputDirectory)
+		_, err := harness.tryProgram(manifest, python, "-c", customAgentProgram, "/dev/stdin", "eval", outputDirectory)
 		return err
 	}
 	url := f.Nodes[0].URL

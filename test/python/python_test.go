@@ -29,7 +29,7 @@ func newPythonCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	program, err := filepath.Abs(prerequisite.RequireProgram(t, "../../bin/python/bin/python"))
 	require.NoError(t, err)
 	rootDirectory := t.TempDir()
-	for _, directory := range []string{"api", projectDirectory} {
+	for _, directory := range []string{"api", "examples/batch", projectDirectory} {
 		require.NoError(t, os.CopyFS(filepath.Join(rootDirectory, directory), os.DirFS("../../"+directory)))
 	}
 	// A reader that has missed an event waits forever.
@@ -54,8 +54,8 @@ func TestGeneratedCodeIsCurrent(t *testing.T) {
 func TestLintAndTypes(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
-	runPython(t, "-m", "ruff", "check")
-	runPython(t, "-m", "ruff", "format", "--check")
+	runPython(t, "-m", "ruff", "check", ".", "../../examples/batch")
+	runPython(t, "-m", "ruff", "format", "--check", ".", "../../examples/batch")
 	runPython(t, "-m", "mypy")
 }
 
