@@ -65,6 +65,7 @@ func (s *session) importWithMirror(source string, options importOptions) (*api.R
 	} else if err != nil {
 		return nil, err
 	}
+	options.checkedTipsPath = filepath.Join(entry.Name(), "checked-tips")
 	imported, importErr := s.importDirectory(clone, options)
 	if hasMirror {
 		_, err = s.runGit(mirror, "--git-dir=.", "-c", "gc.autoDetach=false", "-c", "maintenance.autoDetach=false", "-c", "protocol.file.allow=always",

@@ -2,33 +2,46 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"strings"
 
 	"gitfleet/internal/git/lfs"
 )
 
-// checkSourceObjects fails if the history of revisions lacks an object. Unless allowsLFSPointers is set,
-// that includes its LFS objects, whose pointers it then returns.
-func (s *session) checkSourceObjects(directory string, revisions []string, allowsLFSPointers bool) ([]lfs.Pointer, error) {
+// checkSourceObjects fails if the history of revisions lacks an object. Unless options.allowsLFSPointers is set,
+// that includes its LFS objects, whose pointers it then returns. revisions includes each of tips.
+func (s *session) checkSourceObjects(directory string, revisions, tips []string, options importOptions) ([]lfs.Pointer, error) {
 	// With --missing, git does not download the objects that a partial clone lacks.
 	arguments := append([]string{"rev-list", "--objects", "--no-object-names", "--missing=print", fmt.Sprint("--filter=blob:limit=", lfs.MaxPointerBytes+1)}, revisions...)
-	ids, err := s.runGit(directory, arguments...)
-	if err != nil || ids == "" {
-		return nil, err
+	command := s.newGitCommand(directory, nil, arguments...)
+	if exclusions, err := os.ReadFile(options.checkedTipsPath); err == nil {
+		command.Args, command.Stdin = append(command.Args, "--ignore-missing", "--stdin"), bytes.NewReader(exclusions)
+	}
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("git rev-list: %w", err)
+	}
+	ids := strings.TrimSuffix(string(output), "\n")
+	if ids == "" {
+		return nil, nil
 	}
 	if _, missing, found := strings.Cut(ids, "?"); found {
 		id, _, _ := strings.Cut(missing, "\n")
 		return nil, fmt.Errorf("the source is a partial clone or is damaged: it lacks %d objects that git push must send, such as %s; import the URL of its origin", strings.Count(ids, "?"), id)
 	}
 	pointers, err := s.findLFSPointers(directory, ids)
-	if err != nil || len(pointers) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	if allowsLFSPointers {
+	if len(pointers) == 0 {
+		return nil, storeCheckedTips(options.checkedTipsPath, tips)
+	}
+	if options.allowsLFSPointers {
 		s.printProgress("Not imported: the content of %d Git LFS pointers.", len(pointers))
 		return nil, nil
 	}
@@ -36,6 +49,17 @@ func (s *session) checkSourceObjects(directory string, revisions []string, allow
 		return nil, fmt.Errorf("the source's history contains %d Git LFS pointers: %w; pass --allow-lfs-pointers to import only the pointers", len(pointers), err)
 	}
 	return pointers, nil
+}
+
+// storeCheckedTips replaces the file at path, unless path is empty, with the input that makes git rev-list omit the history of tips.
+func storeCheckedTips(path string, tips []string) error {
+	if path == "" || len(tips) == 0 {
+		return nil
+	}
+	if err := os.WriteFile(path+".new", []byte("^"+strings.Join(tips, "\n^")+"\n"), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }
 
 // findLFSPointers returns the Git LFS pointers among ids, which has one object id in each line.

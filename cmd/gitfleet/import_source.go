@@ -83,7 +83,7 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 	if len(skippedNames) > 0 {
 		s.printProgress("Not imported: %d refs that are not branches, tags or notes, such as %s.", len(skippedNames), skippedNames[0])
 	}
-	lfsPointers, err := s.checkSourceObjects(directory, revisions, options.allowsLFSPointers)
+	lfsPointers, err := s.checkSourceObjects(directory, revisions, slices.Collect(maps.Values(refs)), options)
 	if err != nil {
 		return nil, err
 	}

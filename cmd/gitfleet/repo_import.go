@@ -23,6 +23,8 @@ type importOptions struct {
 	admittedObjects   []string
 	isForced, prunes  bool
 	cacheDirectory    string
+	// checkedTipsPath, unless it is empty, lists tips whose history an earlier import found free of LFS pointers.
+	checkedTipsPath string
 	// inheritsDefaultBranch is set if DefaultBranch is that of existing, and not the value of the flag.
 	inheritsDefaultBranch bool
 	// existing is the repository to refresh, or nil.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"gitfleet/api"
@@ -58,8 +59,6 @@ func printCluster(table io.Writer, cluster *api.Cluster) {
 	}
 }
 
-const bytesPerGiB = 1 << 30
-
 // printTotals omits the disks and CPUs, which the nodes of one machine share.
 func printTotals(table io.Writer, nodes []api.Node) {
 	var repositoryCount, repositoryBytes int64
@@ -71,15 +70,15 @@ func printTotals(table io.Writer, nodes []api.Node) {
 		}
 		repositoryCount, repositoryBytes = repositoryCount+node.Capacity.RepositoryCount, repositoryBytes+node.Capacity.RepositoryBytes
 	}
-	fmt.Fprintf(table, "repositories\t%s%d, %.1f GiB before replication\n", qualifier, repositoryCount, float64(repositoryBytes)/bytesPerGiB)
+	fmt.Fprintf(table, "repositories\t%s%d, %s before replication\n", qualifier, repositoryCount, humanize.IBytes(uint64(repositoryBytes)))
 }
 
 func formatCapacity(capacity *api.NodeCapacity) string {
 	if capacity == nil {
 		return "-\t-\t-"
 	}
-	return fmt.Sprintf("%.1f of %.1f GiB\t%.1f of %d\t%d",
-		float64(capacity.DiskFreeBytes)/bytesPerGiB, float64(capacity.DiskTotalBytes)/bytesPerGiB, capacity.CPUUsed, capacity.CPUCount, capacity.RepositoryCount)
+	return fmt.Sprintf("%s of %s\t%.1f of %d\t%d",
+		humanize.IBytes(uint64(capacity.DiskFreeBytes)), humanize.IBytes(uint64(capacity.DiskTotalBytes)), capacity.CPUUsed, capacity.CPUCount, capacity.RepositoryCount)
 }
 
 func formatLeader(shard api.UnhealthyShard) string {

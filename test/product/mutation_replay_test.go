@@ -29,6 +29,7 @@ var keyedMutations = []keyedMutation{
 	{"createRepository", "POST", "/v1/repos", `{"name": "NAMESPACE/new"}`},
 	{"forkRepository", "POST", appPath + "/forks", `{"name": "NAMESPACE/new"}`},
 	{"updateRepository", "PATCH", appPath, `{"max_bytes": 1000000}`},
+	{"setLabel", "PUT", appPath + "/labels/grade", `{"value": "pass"}`},
 	{"deleteRepository", "DELETE", appPath, ""},
 	{"deleteRepository", "DELETE", appPath + "?purge=true", ""},
 	{"deleteRepository", "DELETE", "/v1/repos/NAMESPACE/old?purge=true", ""},
@@ -42,6 +43,7 @@ var keyedMutations = []keyedMutation{
 	{"createToken", "POST", "/v1/tokens", `{"repo": "NAMESPACE/app", "access": "read"}`},
 	// These change nothing at first.
 	{"updateRepository", "PATCH", appPath, `{"max_bytes": 0}`},
+	{"deleteLabel", "DELETE", appPath + "/labels/grade", ""},
 	{"collectGarbage", "POST", appPath + "/gc", `{"prune": "now"}`},
 	{"setRef", "PUT", appPath + "/refs/heads/main", `{"target": "topic", "expected_id": "ROOT"}`},
 	{"createMerge", "POST", appPath + "/merges", `{"source_ref": "topic", "strategy": "merge"}`},

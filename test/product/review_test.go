@@ -84,7 +84,7 @@ func TestStatusReportsCapacity(t *testing.T) {
 		return repositoryCount == 9 && repositoryBytes > 0
 	})
 	f.requireStatus(200, f.AdminToken, "GET", "/v1/cluster", nil)
-	require.Regexp(t, `\d GiB +[\d.]+ of \d+ +\d+\n`, f.newCommandLine().runCommand("status"))
+	require.Regexp(t, `\d [MGTP]iB +[\d.]+ of \d+ +\d+\n`, f.newCommandLine().runCommand("status"))
 }
 
 func (f *fixture) newAdminClient() *client.Client {
@@ -261,6 +261,12 @@ func testImportDownloadsOnlyNewObjects(f *fixture, namespace string) {
 	source.RunGit("commit", "--amend", "--message=Rewritten") // Git sends the files of this commit again.
 	require.Less(f.t, importSource(), 50_000)
 	require.Zero(f.t, importSource())
+
+	// The scan for LFS pointers omits the history of earlier imports, but never one that had a pointer.
+	source.CommitFile("pointer", fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%064d\nsize 1\n", 1))
+	arguments := []string{"repo", "import", "file://" + source.Directory, namespace + "/app", "--cache-dir", directory}
+	cli.runCommand(append(arguments, "--allow-lfs-pointers")...)
+	cli.requireFailure("contains 1 Git LFS pointers", arguments...)
 
 	configPaths, err := filepath.Glob(filepath.Join(directory, "*/*/config"))
 	require.NoError(f.t, err)

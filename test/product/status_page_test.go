@@ -64,7 +64,7 @@ func TestStatusPage_browsesRepositoriesBehindProxy(t *testing.T) {
 	}
 
 	b.runActions(chromedp.Navigate(pageURL))
-	for text, expected := range map[string]string{token: "requires the admin token", "gf1\u2019s": "U+2019"} {
+	for text, expected := range map[string]string{token: "requires a monitor token or the admin token", "gf1\u2019s": "U+2019"} {
 		b.submitText("#token", text)
 		b.waitForText("#error", expected)
 		require.NotContains(t, b.readText("body"), "Sign out")
