@@ -174,6 +174,11 @@ func TestLFS_servesRangesAndRawContent(t *testing.T) {
 		content, path := testcluster.GenerateBytes(1, size), fmt.Sprint("/v1/repos/team/app/raw?path=stored/", size)
 		require.Equal(t, testcluster.NewLFSPointer(content).Encode(), f.sendRequest(f.AdminToken, "GET", path, nil).Body)
 		require.True(t, bytes.Equal(content, f.sendRequest(f.AdminToken, "GET", path+"&lfs=true", nil).Body))
+		for _, start := range []int{size / 3, size - 9} {
+			response := f.sendRequest(f.AdminToken, "GET", path+"&lfs=true", nil, "Range", fmt.Sprintf("bytes=%d-%d", start, size-2))
+			require.True(t, bytes.Equal(content[start:size-1], response.Body), "size %d from %d", size, start)
+			require.Contains(t, response.Header.Get("ETag"), "-lfs")
+		}
 		requireFile(t, extracted, fmt.Sprint(size), content)
 	}
 	f.requireStatus(404, f.AdminToken, "GET", "/v1/repos/team/app/raw?path=elsewhere&lfs=true", nil)
