@@ -21,7 +21,8 @@ func TestExampleAlerts_useExportedMetrics(t *testing.T) {
 	require.NotEmpty(t, used)
 
 	node := testcluster.Start(t, testcluster.Options{NodeCount: 1}).Nodes[0]
-	node.Send(http.MethodGet, "/v1/repos/team/absent", nil) // A counter of errors exists from the first error.
+	// A counter of errors exists from the first error.
+	require.Equal(t, http.StatusNotFound, node.Send(http.MethodGet, "/v1/repos/team/absent", nil).StatusCode)
 	exported := metricPattern.FindAllString(string(node.Send(http.MethodGet, "/metrics", nil).Body), -1)
 	require.Subset(t, exported, used)
 }
