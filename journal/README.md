@@ -118,6 +118,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The restore window](design/restore-window.md)
 - [Visibility in restricted forks](design/restricted-forks.md)
 - [A node that returns after its repair](design/returning-node.md)
+- [Commit ranges, single labels, cached archives and import mirrors](design/review-calls.md)
 - [Revisions, and agreement with Git](design/revisions.md)
 - [A direct test for each safety rule](design/safety-rules.md)
 - [Salvage: an ordinary backup from a stopped node](design/salvage.md)
