@@ -132,6 +132,7 @@ func commitOverlappingFiles(source *gittest.Repository, version int) {
 // TestClients_generatedHistories has every client clone and fetch a repository after single
 // pushes, after enough pushes for a compaction, and in a fork at an older commit.
 func TestClients_generatedHistories(t *testing.T) {
+	t.Parallel()
 	installation := findClientInstallation(t)
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for seed := range max(*differentialSeedCount/2, 1) {

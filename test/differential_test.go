@@ -29,6 +29,7 @@ const listStoredObjects = "cat-file --batch-all-objects --batch-check=%(objectna
 // TestDifferential pushes a random history to gitfleet and to stock git, and runs the same
 // random clones and fetches against both. On gitfleet the history moves along a fork chain.
 func TestDifferential(t *testing.T) {
+	t.Parallel()
 	const stepCount = 30
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for seed := range *differentialSeedCount {
@@ -45,6 +46,7 @@ func TestDifferential(t *testing.T) {
 // TestDifferential_frequentFetches has a full and a shallow client fetch after every push or few,
 // which the owner often answers from its recent pushes.
 func TestDifferential_frequentFetches(t *testing.T) {
+	t.Parallel()
 	const pushCount = 12
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for seed := range *differentialSeedCount {

@@ -17,6 +17,7 @@ import (
 )
 
 func TestFetchProtocol(t *testing.T) {
+	t.Parallel()
 	cases := map[string]func(*protocolFixture){
 		"unborn-head":       checkUnbornHead,
 		"unshallow-tags":    checkUnshallowFollowsTags,

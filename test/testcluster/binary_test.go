@@ -9,7 +9,7 @@ import (
 	"gitfleet/internal/support/prerequisite"
 )
 
-// .ci/run runs these tests first, so that no cluster waits for a build or runs beside one.
+// test/run runs these tests first, so that no cluster waits for a build or runs beside one.
 
 func TestGetExecutable_buildsThisCheckout(t *testing.T) {
 	prerequisite.SkipIfShort(t)
@@ -21,7 +21,10 @@ func TestGetReleasedExecutable_buildsEachRelease(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	t.Parallel()
 	for _, release := range []string{Version1Release, Version2Release, Version3Release, Version4Release} {
-		requireVersionOutput(t, GetReleasedExecutable(t, release))
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			requireVersionOutput(t, GetReleasedExecutable(t, release))
+		})
 	}
 }
 

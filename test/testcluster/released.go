@@ -22,20 +22,20 @@ const (
 	PreviousRelease = Version4Release
 )
 
-var releaseBuildMutex sync.Mutex
+// releaseBuilds maps a release to the function that builds it once.
+var releaseBuilds sync.Map
 
 // GetReleasedExecutable returns the path of a gitfleet binary of release. It is built
 // from the history of this repository, and kept in bin/test.
 func GetReleasedExecutable(t testing.TB, release string) string {
 	t.Helper()
-	path, err := buildReleasedExecutable(release)
+	build, _ := releaseBuilds.LoadOrStore(release, sync.OnceValues(func() (string, error) { return buildReleasedExecutable(release) }))
+	path, err := build.(func() (string, error))()
 	require.NoError(t, err)
 	return path
 }
 
 func buildReleasedExecutable(release string) (string, error) {
-	releaseBuildMutex.Lock()
-	defer releaseBuildMutex.Unlock()
 	root, err := findModuleRoot()
 	if err != nil {
 		return "", err
