@@ -85,10 +85,13 @@ func TestOutbox_deliversEachEventOnceAcrossFailuresAndTerms(t *testing.T) {
 	require.Zero(t, deliveredCount)
 
 	isRepaired.Store(true)
-	countEvents := func(c *catalog.Catalog) uint64 {
-		oldest, newest := c.GetFeedBounds("a")
-		return newest.Position - oldest.Position
+	listEventTypes := func(c *catalog.Catalog) (types []model.FeedEventType) {
+		for _, event := range c.ListFeed("a", 0) {
+			types = append(types, event.Type)
+		}
+		return types
 	}
-	waitForCatalog(t, l, func(c *catalog.Catalog) bool { return countEvents(c) >= 3 })
-	require.EqualValues(t, 3, queryCatalog(t, l, countEvents))
+	expected := []model.FeedEventType{model.RepoCreatedEvent, model.RefUpdateEvent, model.RefUpdateEvent, model.RefUpdateEvent}
+	waitForCatalog(t, l, func(c *catalog.Catalog) bool { return len(listEventTypes(c)) >= len(expected) })
+	require.Equal(t, expected, queryCatalog(t, l, listEventTypes))
 }
