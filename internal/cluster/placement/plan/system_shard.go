@@ -11,14 +11,15 @@ import (
 const SystemVoterCount = 5
 
 // resizeSystemShard gives the system shard SystemVoterCount replicas if that many nodes can hold one. It drops a replica beyond
-// ReplicationFactor that has to leave if no node can replace it, so that a drain or a removal ends.
+// ReplicationFactor that has to leave if no node can replace it, so that a drain or a removal ends and a full disk is emptied.
 func (p *planner) resizeSystemShard() {
 	shard := &p.shards[model.SystemShard]
+	eligible := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !m.IsEligible() || m.Space != Sufficient })
 	hasSpareNode := func() bool {
-		return p.findLowestCost(p.replicas[shard.ID], 0, func(*member) int { return 0 }) != nil
+		return slices.ContainsFunc(eligible, func(m *member) bool { return !slices.Contains(p.replicas[shard.ID], m) })
 	}
 	for _, replica := range p.replicas[shard.ID] {
-		if len(shard.Replicas) > ReplicationFactor && (p.needsRepair(shard, replica) || replica.Draining) && !hasSpareNode() &&
+		if len(shard.Replicas) > ReplicationFactor && (p.needsRepair(shard, replica) || replica.Draining || replica.Space == Full) && !hasSpareNode() &&
 			(shard.IsMoving() || p.canSend(shard)) {
 			p.addToMoveCounts(shard, -1)
 			shard.Replicas, shard.Joining = subtractNodes(shard.Replicas, replica.ID), subtractNodes(shard.Joining, replica.ID)
@@ -27,7 +28,6 @@ func (p *planner) resizeSystemShard() {
 			p.addToMoveCounts(shard, +1)
 		}
 	}
-	eligible := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !m.IsEligible() })
 	if p.isClusterVersion5 && len(eligible) >= SystemVoterCount && p.isStable(shard) {
 		for range SystemVoterCount - len(shard.Replicas) {
 			p.replaceReplica(shard, nil)

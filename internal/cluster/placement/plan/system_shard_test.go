@@ -18,6 +18,12 @@ func TestPlanMoves_resizesTheSystemShard(t *testing.T) {
 	requireVoterCount(3)
 	m.ClusterVersion = model.ClusterVersion5
 	requireVoterCount(5)
+	full := m.Nodes[0]
+	full.Space = Full
+	requireVoterCount(4, full)
+	require.Zero(t, m.CountReplicas()[full.ID])
+	full.Space = Sufficient
+	requireVoterCount(5, full)
 	drained, dead := m.Nodes[0], m.Nodes[1]
 	drained.Draining, dead.Liveness, dead.DeferralEnd = true, Dead, 1
 	requireVoterCount(4, drained, dead)
