@@ -154,6 +154,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 
 - [`.ci/run` took 44 minutes](measurements/ci-duration.md)
 - [Review of the changes to the fault tests since 5c1499f](measurements/fault-test-review.md)
+- [Faults at load on nine machines](measurements/faults-on-machines.md)
 - [The cost of the fleet scenario](measurements/fleet-scenario.md)
 - [Where the time goes in the main job at full size](measurements/full-size-main-job.md)
 - [Growing a default cluster from three machines](measurements/growth-on-machines.md)
