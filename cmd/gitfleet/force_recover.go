@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,7 +16,7 @@ const dataLossUsage = "confirm that acknowledged writes may be lost"
 
 func newForceRecoverCommand() *cobra.Command {
 	var lost []string
-	var survivorCount int
+	var survivors string // The status prints a placeholder, which needs a better error than that of an integer flag.
 	var acceptsDataLoss bool
 	command := newClientCommand("force-recover", "Continue every shard without the lost nodes, and ban their disks", func(s *session, _ []string) error {
 		if len(lost) == 0 {
@@ -24,8 +25,9 @@ func newForceRecoverCommand() *cobra.Command {
 		if !acceptsDataLoss {
 			return fmt.Errorf("acknowledged writes that only %s store will be lost: confirm with --accept-data-loss", strings.Join(lost, " and "))
 		}
-		if survivorCount < 1 {
-			return errors.New("--survivors is missing: expected the number of nodes that are running on their own disks. " +
+		survivorCount, err := strconv.Atoi(survivors)
+		if err != nil || survivorCount < 1 {
+			return errors.New("--survivors is missing or invalid: expected the number of nodes that are running on their own disks. " +
 				"Count your machines, because the status of a node that was down may omit some")
 		}
 		result, err := s.client.ForceRecover(s.ctx, survivorCount, lost...)
@@ -41,7 +43,7 @@ func newForceRecoverCommand() *cobra.Command {
 		return nil
 	}
 	command.Flags().StringSliceVar(&lost, "lost", nil, "names of the nodes whose disks are given up")
-	command.Flags().IntVar(&survivorCount, "survivors", 0, "number of nodes that are running on their own disks")
+	command.Flags().StringVar(&survivors, "survivors", "", "`COUNT` of nodes that are running on their own disks")
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, dataLossUsage)
 	return command
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -19,7 +20,7 @@ func TestFullOutage_namesTheCommandThatResumesTheShards(t *testing.T) {
 	for _, test := range []struct {
 		runningCount int
 		command      string
-	}{{4, "gitfleet remove n4 --accept-data-loss"}, {3, "gitfleet force-recover --lost n3,n4 --accept-data-loss"}} {
+	}{{4, "gitfleet remove n4 --accept-data-loss"}, {3, "gitfleet force-recover --lost n3,n4 --survivors COUNT --accept-data-loss"}} {
 		t.Run(test.command, func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, testcluster.Options{NodeCount: 5})
@@ -51,8 +52,14 @@ func TestFullOutage_namesTheCommandThatResumesTheShards(t *testing.T) {
 			require.NoError(t, err, output)
 			require.Contains(t, output, test.command)
 
+			command := strings.Replace(test.command, "COUNT", strconv.Itoa(test.runningCount), 1)
+			if command != test.command {
+				output, err = runCommand(strings.Fields(test.command)[1:]...)
+				require.Error(t, err)
+				require.Contains(t, output, "expected the number of nodes that are running")
+			}
 			testcluster.WaitUntil(t, func() error { // A command that has timed out asks to be repeated.
-				output, err := runCommand(strings.Fields(test.command)[1:]...)
+				output, err := runCommand(strings.Fields(command)[1:]...)
 				t.Log(output)
 				return err
 			})

@@ -51,7 +51,8 @@ func describeWaitingShards(m *plan.Map, members []model.NodeID, leaderless []api
 		}
 	}
 	slices.Sort(waiting.MissingNodes)
-	waiting.ResumeCommand = "gitfleet force-recover --lost " + strings.Join(waiting.MissingNodes, ",") + " --accept-data-loss"
+	// The operator supplies COUNT. A number from this node's map would always pass checkSurvivorCount.
+	waiting.ResumeCommand = "gitfleet force-recover --lost " + strings.Join(waiting.MissingNodes, ",") + " --survivors COUNT --accept-data-loss"
 	if len(waiting.MissingNodes) == 1 && !observed.hasShardWithOneDisk(m, leaderless) {
 		waiting.ResumeCommand = "gitfleet remove " + waiting.MissingNodes[0] + " --accept-data-loss"
 	}
