@@ -48,6 +48,13 @@ func runScenario(t *testing.T, arguments, targets string, flags ...string) (outp
 	return output, reports
 }
 
+// requireNoFailedRequests ignores the arrivals of an open loop that were never sent, because the machine is slower than the rate.
+func requireNoFailedRequests(t *testing.T, result *report.Report) {
+	for _, request := range result.Errors {
+		require.Equal(t, "unsent", request.Operation, "%+v", request)
+	}
+}
+
 func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
 	t.Parallel()
 	for arguments, targetSuffix := range map[string]string{
@@ -66,7 +73,7 @@ func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
 			require.Contains(t, output, "per server core")
 			require.Len(t, reports, 2)
 			for _, result := range reports {
-				require.Empty(t, result.Errors)
+				requireNoFailedRequests(t, result)
 				require.Positive(t, result.Total.Outcomes[report.Completed], output)
 				require.Positive(t, result.SumServerCores(), output)
 			}
@@ -80,7 +87,7 @@ func TestFleet_reportsThreeWindows(t *testing.T) {
 	output, reports := runScenario(t, arguments, testcluster.GetExecutable(t)+"+tls")
 	require.Len(t, reports, 3)
 	require.Contains(t, output, "while n3 is killed")
-	require.Empty(t, reports[1].Errors)
+	requireNoFailedRequests(t, reports[1])
 	for _, result := range reports[:2] {
 		require.Positive(t, result.Total.Outcomes[report.Completed], output)
 	}
