@@ -31,17 +31,38 @@ remaining bytes, which are the same. The cost is that the first response starts 
 
 ## Ranges of files
 
-A blob is compressed, so a range costs the inflation up to its end. An LFS object is stored in plain parts, and a range skips those before it.
+A blob is compressed, so a range costs the inflation up to its end. An LFS object is not, and a range reads only its own bytes.
 
 ## Import mirrors
 
 Fetching into a mirror and importing that would need its `HEAD`, pruning and credentials kept right. Instead each import is a new clone with `--reference`,
 so the mirror can only affect the size of the transfer. A first guess that an amended commit would transfer nearly nothing was wrong: Git sends its changed files again.
 
+With the mirror, a refresh of django for one commit received 314 bytes but still took 10.9 s, of which 10.2 s was the scan of all history for LFS pointers.
+Omitting what the destination has would have broken a re-import that adds the LFS objects of old pointers. So the cache lists the tips whose history has
+no pointer, which is true of those objects forever, and the scan omits them. The refresh now takes 1.4 s. A source with pointers is still scanned in full.
+
 ## Stages and capacity
 
 The slow fork of the trial was the 17th of a chain, which is when the parent is flattened, and nothing recorded that. There are now stages for it and for
-derived results, and content requests carry their stages from the worker and the owner in a header. `Server-Timing` is left out of challenges and refusals.
+derived results, and content requests carry their stages from the worker and the owner in a header. `Server-Timing` is left out of the challenges and refusals of Git requests.
+Formatting it takes 0.17 µs and one allocation, against about 1 ms for an operation of the main job. Its effect on the whole job was not measured.
 
 Counting repositories reads one row for each namespace in each led shard. The status call also decides whether a node is down, so it waits 100 ms for the count
 and otherwise reports the previous one. Under-replication needs every node's answer, so only the placement leader computes its metric, every 30 s.
+
+## Measurements
+
+These are curl's times for django (280 MiB), with three nodes and the client on four cores of an overloaded machine, so they are only a comparison.
+
+| Call | Time | Server CPU |
+|---|--:|--:|
+| Archive of 13 MB, computed (3 calls) | 0.81–1.29 s | 1.35 s |
+| The same, first call that fills the cache | 1.25 s | 1.58 s |
+| The same, cached (5 calls) | 0.09–0.13 s | 0.18 s |
+| 100 commits, without a base | 7–11 ms | |
+| 100 commits, with the base `stable/4.2.x`, or of `stable/1.4.x` with the base `main` | 10–24 ms | |
+| Diff of one file from the merge base with `stable/4.2.x` | 12–46 ms | |
+| One label; 100 bytes of a small file | 10–23 ms; 5–8 ms | |
+
+A cached archive still passes through the worker, the owner and the gateway. Handing the gateway the extent, as a clone does, is the likely next gain.

@@ -49,6 +49,21 @@ async def read_new_ids(feed: gitfleet.AsyncRefFeed, last_id: str) -> list[str | 
     return new_ids
 
 
+async def test_ranges_paths_and_single_labels(fleet: AsyncClient, repo: str) -> None:
+    base, head = await commit_file(fleet, repo, "first"), await commit_file(fleet, repo, "second")
+    assert [commit.id async for commit in fleet.list_commits(repo, base=base)] == [head]
+    assert b"+second" in await fleet.get_diff(repo, base=base, path="second", merge_base=True)
+    assert await fleet.get_diff(repo, base=base, path="first") == b""
+    assert await fleet.get_raw_file(repo, path="second", byte_range=range(2, 100)) == b"cond"
+    for byte_range in (range(6, 7), range(0)):
+        with pytest.raises(gitfleet.InvalidError):
+            await fleet.get_raw_file(repo, path="second", byte_range=byte_range)
+    await fleet.set_label(repo, "grade/a", value="1")
+    await fleet.set_label(repo, "grade/b", value="")
+    await fleet.delete_label(repo, "grade/a")
+    assert (await fleet.get_repository(repo)).labels == {"grade/b": ""}
+
+
 async def test_fork_commit_review_and_merge(fleet: AsyncClient, namespace: str, repo: str) -> None:
     fork = await fleet.fork_repository(repo, name=f"{namespace}/agent", access="push", labels={"task": "ü &1"})
     assert fork.token
@@ -109,7 +124,9 @@ async def test_narrow_tokens_and_forks(fleet: AsyncClient, namespace: str, repo:
     harness = await fleet.create_token(namespace=other, access="write", read_namespaces=[namespace])
     tip = (await fleet.get_commit(repo, "main")).id
     refs = {"refs/heads/main": tip, "refs/heads/topic": tip}
-    fork = await fleet.with_token(harness.token).fork_repository(repo, name=f"{other}/a", refs=refs, fork_point=tip, max_forks=0)
+    fork = await fleet.with_token(harness.token).fork_repository(
+        repo, name=f"{other}/a", refs=refs, fork_point=tip, max_forks=0
+    )
     assert {ref.name: ref.id async for ref in fleet.list_refs(fork.name)} == refs
     assert fork.token
     with pytest.raises(gitfleet.ForbiddenError):

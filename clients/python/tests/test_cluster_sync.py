@@ -48,6 +48,21 @@ def read_new_ids(feed: gitfleet.RefFeed, last_id: str) -> list[str | None]:
     return new_ids
 
 
+def test_ranges_paths_and_single_labels(fleet: Client, repo: str) -> None:
+    base, head = commit_file(fleet, repo, "first"), commit_file(fleet, repo, "second")
+    assert [commit.id for commit in fleet.list_commits(repo, base=base)] == [head]
+    assert b"+second" in fleet.get_diff(repo, base=base, path="second", merge_base=True)
+    assert fleet.get_diff(repo, base=base, path="first") == b""
+    assert fleet.get_raw_file(repo, path="second", byte_range=range(2, 100)) == b"cond"
+    for byte_range in (range(6, 7), range(0)):
+        with pytest.raises(gitfleet.InvalidError):
+            fleet.get_raw_file(repo, path="second", byte_range=byte_range)
+    fleet.set_label(repo, "grade/a", value="1")
+    fleet.set_label(repo, "grade/b", value="")
+    fleet.delete_label(repo, "grade/a")
+    assert (fleet.get_repository(repo)).labels == {"grade/b": ""}
+
+
 def test_fork_commit_review_and_merge(fleet: Client, namespace: str, repo: str) -> None:
     fork = fleet.fork_repository(repo, name=f"{namespace}/agent", access="push", labels={"task": "ü &1"})
     assert fork.token

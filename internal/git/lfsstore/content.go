@@ -31,11 +31,16 @@ func NewPlan(store *odb.Store, found Object) *model.Plan {
 }
 
 // NewReader returns the content of found.
-func NewReader(store *odb.Store, found Object) io.Reader {
+func NewReader(store *odb.Store, found Object) io.Reader { return NewReaderFrom(store, found, 0) }
+
+// NewReaderFrom returns the content of found from offset.
+func NewReaderFrom(store *odb.Store, found Object, offset int64) io.Reader {
 	var parts []io.Reader
 	for _, part := range found.Parts {
 		entry := store.GetEntry(part)
-		parts = append(parts, io.NewSectionReader(store.ListPacks()[part.Pack].Data, entry.Offset+int64(entry.HeaderLength), entry.Size))
+		skippedBytes := min(offset, entry.Size)
+		offset -= skippedBytes
+		parts = append(parts, io.NewSectionReader(store.ListPacks()[part.Pack].Data, entry.Offset+int64(entry.HeaderLength)+skippedBytes, entry.Size-skippedBytes))
 	}
 	return io.MultiReader(parts...)
 }

@@ -64,31 +64,25 @@ func (r *request) sendRawFile() error {
 	return r.copyRange(file, start, end-start)
 }
 
-// copyRange inflates a blob from its first byte. Of an LFS object it reads only the parts that the range overlaps.
+// copyRange inflates a blob from its first byte. Of an LFS object it reads only the range.
 func (r *request) copyRange(file fileContent, offset, length int64) error {
 	if length == 0 {
 		_, err := r.Write(nil)
 		return err
 	}
-	var content io.Reader
-	if remaining := file.lfsObject; len(remaining.Parts) > 0 {
-		for offset >= r.store.GetEntry(remaining.Parts[0]).Size {
-			offset, remaining.Parts = offset-r.store.GetEntry(remaining.Parts[0]).Size, remaining.Parts[1:]
+	if len(file.lfsObject.Parts) > 0 {
+		err := r.account.Spend(length)
+		if err == nil {
+			_, err = io.CopyN(r, lfsstore.NewReaderFrom(r.store, file.lfsObject, offset), length)
 		}
-		if err := r.account.Spend(offset + length); err != nil {
-			return err
-		}
-		content = lfsstore.NewReader(r.store, remaining)
-	} else {
-		blob, err := r.store.Open(file.blob)
-		if err != nil {
-			return err
-		}
-		defer blob.Close()
-		content = blob
+		return err
 	}
-	_, err := io.CopyN(io.Discard, content, offset)
-	if err == nil {
+	content, err := r.store.Open(file.blob)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	if _, err = io.CopyN(io.Discard, content, offset); err == nil {
 		_, err = io.CopyN(r, content, length)
 	}
 	return err
