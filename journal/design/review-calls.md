@@ -66,3 +66,7 @@ These are curl's times for django (280 MiB), with three nodes and the client on 
 | One label; 100 bytes of a small file | 10–23 ms; 5–8 ms | |
 
 A cached archive still passes through the worker, the owner and the gateway. Handing the gateway the extent, as a clone does, is the likely next gain.
+
+The batch example ran 200 tasks at 20 commits of this project (2,800 files), with a namespace token only. Its grader was killed and restarted, and one rollout was
+branched from a saved workspace. All 200 were graded in 300 s, six at a time, with 456 s of CPU in the clients and 41 s in the cluster. The same run on django
+was stopped after about 26 tasks in 3 minutes, because the machine was overloaded.
