@@ -38,6 +38,7 @@ The model has a fixed membership. The simulation has changes, and its fault `res
 | A pending change may have been committed | It must leave at least four |
 | Two disks are empty, and formed a majority with the omitted one | The replica then waits |
 | A reporter stores the term, answers, and loses the term in a power loss | The report and a granted pre-vote wait until the term is durable |
+| A grant for term T [arrives late](../bugs/delayed-pre-vote.md), and the library counts it for T + 1 | Only grants for the next term count |
 | The request could carry a replica into a recovery epoch that it has no report of | The term is stored only within the replica's epoch |
 
 ## Rejected

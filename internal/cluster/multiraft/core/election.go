@@ -146,7 +146,8 @@ func (r *Replica) acceptElectionMessage(message *raftpb.Message) bool {
 		isFenced := message.GetCommit() < fence.index && !slices.Contains(fence.voters, model.NodeID(message.GetFrom()))
 		return !isFenced && r.canVoteFor(entryID{message.GetIndex(), message.GetLogTerm()})
 	case raftpb.MsgPreVoteResp:
-		return message.GetReject() || !r.election.isYielding
+		// Raft would count a delayed grant for the current term, which breaks the first rule of omitted_report.go.
+		return message.GetReject() || !r.election.isYielding && message.GetTerm() == r.log.term+1
 	case raftpb.MsgTimeoutNow:
 		return r.canCampaign()
 	default:

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func restartAll(nodes ...*testNode) {
@@ -108,4 +110,21 @@ func TestOmittedReport_preVoteStoresThePrecedingTerm(t *testing.T) {
 	require.Equal(t, []uint64{term, term}, []uint64{voter.log.term, candidate.log.term}, "no election begins before the sync")
 	voter.isSyncPaused = false
 	g.runUntil(func() bool { return candidate.getServingTerm() != 0 }, candidate)
+}
+
+// The library counts such a grant, whose sender may be two terms below the election that it would begin.
+func TestOmittedReport_ignoresADelayedPreVoteForTheCurrentTerm(t *testing.T) {
+	g := startGroup(t, 5)
+	candidate, voters := g.nodes[1], g.nodes[2:4]
+	term := candidate.log.term + 1
+	g.blockLinks(candidate, g.nodes...)
+	candidate.restartInTerm(term)
+	g.runUntil(func() bool { return candidate.raft.BasicStatus().RaftState == raft.StatePreCandidate }, candidate)
+	for _, grantedTerm := range []uint64{term, term + 1} {
+		for _, voter := range voters {
+			candidate.receiveRaftMessage(newRaftMessage(raftpb.MsgPreVoteResp, voter.id, candidate.id, grantedTerm))
+		}
+		g.runUntilIdle()
+		require.Equal(t, grantedTerm, candidate.log.term)
+	}
 }
