@@ -163,7 +163,7 @@ func (s *Service) checkNameUnused(ctx context.Context, identity plan.Identity, a
 	// A caller that gives up must not make the other process look absent.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout/3)
 	defer cancel()
-	other, err := describeMethod.Call(ctx, s.Network.Seed(address), &empty{})
+	other, err := describeMethod.Call(ctx, s.Network.GetUrgentSeed(address), &empty{})
 	if err != nil && status.Convert(err).IsNodeFault {
 		return status.Errorf(status.Unavailable, "node name %s may be in use at %s, which still votes: %v", identity.Name, address, err)
 	}

@@ -17,6 +17,8 @@ const connectTimeout = 1500 * time.Millisecond
 type destination struct {
 	node        model.NodeID
 	seedAddress string
+	// isUrgent skips the queue of a seed.
+	isUrgent bool
 	// relay is 0 for a direct connection.
 	relay model.NodeID
 }
@@ -96,6 +98,9 @@ func (n *Network) openSocket(ctx context.Context, to destination) (net.Conn, err
 func (n *Network) authenticateSocket(ctx context.Context, conn net.Conn, to destination, protocol string) (*socket.SecureConn, error) {
 	config := n.credentials.Load().config.Clone()
 	config.NextProtos, config.ServerName, config.VerifyConnection = []string{protocol}, clusterHostName, n.verifyPeerVersion
+	if to.isUrgent {
+		config.NextProtos = append(config.NextProtos, urgentSeedMarker)
+	}
 	if to.seedAddress == "" {
 		config.ServerName = formatHostName(to.node)
 		if clusterID := n.getClusterID(); clusterID != "" {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"time"
 
 	"gitfleet/internal/support/socket"
@@ -32,6 +33,8 @@ const (
 	seedHandshakesPerCoreSecond = 8
 	seedHandshakeBurst          = 32
 	seedHandshakeTimeout        = 2 * time.Minute
+	// urgentSeedMarker is among the protocols of a dial that does not wait. It is never negotiated.
+	urgentSeedMarker = "gitfleet-urgent"
 )
 
 var errAbandonedHandshake = errors.New("the dialer closed the connection while its handshake was queued")
@@ -107,7 +110,7 @@ func (n *Network) secureAccepted(conn net.Conn) (*socket.SecureConn, error) {
 	timeout := time.AfterFunc(n.ExtendTimeout(handshakeTimeout), cancel)
 	defer timeout.Stop()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if hello.ServerName == clusterHostName && n.getClusterID() != "" {
+		if hello.ServerName == clusterHostName && n.getClusterID() != "" && !slices.Contains(hello.SupportedProtos, urgentSeedMarker) {
 			timeout.Reset(seedHandshakeTimeout)
 			if err := n.waitInSeedQueue(hello.Context(), wrapped); err != nil {
 				return nil, err

@@ -62,7 +62,7 @@ type Network struct {
 	onMessage   atomic.Pointer[func(model.NodeID, []byte)]
 	onRefusal   atomic.Pointer[func(model.NodeID)]
 	peers       cowmap.Map[model.NodeID, peer]
-	seeds       cowmap.Map[string, peer]
+	seeds       cowmap.Map[destination, peer]
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
@@ -158,8 +158,17 @@ func (n *Network) Peer(node model.NodeID) Endpoint {
 }
 
 // Seed returns the endpoint of whichever cluster member listens on address.
-func (n *Network) Seed(address string) Endpoint {
-	return n.seeds.GetOrCreate(address, func() *peer { return &peer{network: n, seedAddress: address, redialBackoff: seedRedialBackoff} })
+func (n *Network) Seed(address string) Endpoint { return n.getSeed(destination{seedAddress: address}) }
+
+// GetUrgentSeed is Seed for a rare call that takes silence for absence. Its handshake skips the queue of joining nodes.
+func (n *Network) GetUrgentSeed(address string) Endpoint {
+	return n.getSeed(destination{seedAddress: address, isUrgent: true})
+}
+
+func (n *Network) getSeed(to destination) *peer {
+	return n.seeds.GetOrCreate(to, func() *peer {
+		return &peer{network: n, seedAddress: to.seedAddress, isUrgent: to.isUrgent, redialBackoff: seedRedialBackoff}
+	})
 }
 
 func (n *Network) getPeer(node model.NodeID) *peer {

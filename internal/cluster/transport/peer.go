@@ -74,6 +74,7 @@ type peer struct {
 	// A seed has an address and the id 0.
 	id          model.NodeID
 	seedAddress string
+	isUrgent    bool
 	current     atomic.Pointer[link]
 	// newest is the connection that either node has established last.
 	newest    atomic.Pointer[Conn]
@@ -184,7 +185,7 @@ func (p *peer) startDial(isSuspected bool) *link {
 		relayTimer := time.AfterFunc(p.network.ExtendTimeout(relayDelay), p.startRelayDial)
 		defer relayTimer.Stop()
 		defer time.AfterFunc(p.network.ExtendTimeout(dialWait), func() { p.preferAccepted(next) }).Stop()
-		to := destination{node: p.id, seedAddress: p.seedAddress}
+		to := destination{node: p.id, seedAddress: p.seedAddress, isUrgent: p.isUrgent}
 		stream, err := p.network.dialWithProgress(next.conn.lifetime, to, protocolFrames, func() { relayTimer.Stop() })
 		if err != nil {
 			failedDials.Inc()

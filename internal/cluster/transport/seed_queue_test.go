@@ -33,4 +33,8 @@ func TestNetwork_seedOfARunningClusterQueuesOnlySeedDials(t *testing.T) {
 	require.NoError(t, dial(destination{seedAddress: seed.Address()}, time.Minute))
 	require.ErrorIs(t, dial(destination{seedAddress: seed.Address()}, 200*time.Millisecond), context.DeadlineExceeded)
 	require.NoError(t, dial(destination{node: 1}, time.Minute))
+	require.Eventually(t, func() bool {
+		_, err := caller.GetUrgentSeed(seed.Address()).(*peer).waitForLink(t.Context())
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
 }
