@@ -56,6 +56,9 @@ missing machine wait for it. The status, the log and a metric name the command f
 
 With exactly five nodes, a dead or draining one has no replacement. The planner then drops its replica, and returns to five when a fifth node can hold one.
 
+With zones of 3, 1 and 1 nodes, five voters put a majority into one zone, and so did the four that remained of 2, 2 and 1. The loss of that zone then stopped shard 0 alone.
+The planner keeps three voters there. The planner's property test had exempted shard 0 from its check of the zones, and checks it again.
+
 Moves can give any shard five voters for a moment, so no report is omitted below cluster version 5.
 
 With five voters, `test/storm` failed once beside a fault run on the same four overloaded cores: no placement leader was reachable for two minutes after the loss of the first.

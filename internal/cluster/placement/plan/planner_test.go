@@ -80,10 +80,8 @@ func summarizeMap(m *Map) summary {
 		replicas := l.getMembers(shard.Replicas)
 		l.setReplicas(shard.ID, replicas)
 		for _, replica := range replicas {
-			if len(replicas) > ReplicationFactor {
-				break // TestPlanMoves_systemShardSurvivesAZone covers it.
-			}
-			s.zoneConflictCount += replica.countZoneConflicts(replicas, replica)
+			// A zone may hold less than half of the voters.
+			s.zoneConflictCount += max(replica.countZoneConflicts(replicas, nil)-max((len(replicas)-1)/2, 1), 0)
 		}
 	}
 	for _, member := range l.members {
@@ -138,11 +136,15 @@ func TestPlanMoves_randomMembershipChangesConverge(t *testing.T) {
 			}
 		}
 		m, _ = runPlanner(t, updateNodes(m, createNodes(len(m.Nodes), 3, zoneCount)...))
+		eligible := slices.DeleteFunc(newLayout(m.Nodes, 0).members, func(node *member) bool { return !node.IsEligible() })
 		for _, shard := range m.Shards {
-			if eligibleCount := len(summarizeMap(m).replicaCounts); shard.ID != model.SystemShard || eligibleCount == ReplicationFactor {
+			switch {
+			case shard.ID != model.SystemShard:
 				require.Len(t, shard.Replicas, ReplicationFactor)
-			} else if eligibleCount >= SystemVoterCount {
+			case len(eligible) >= SystemVoterCount && !hasUnevenZones(eligible):
 				require.Len(t, shard.Replicas, SystemVoterCount)
+			default:
+				require.Contains(t, []int{ReplicationFactor, ReplicationFactor + 1}, len(shard.Replicas))
 			}
 			require.True(t, shard.Former == 0 || m.GetNode(shard.Former).Liveness == Dead)
 			for _, node := range shard.Replicas {

@@ -12,15 +12,20 @@ const SystemVoterCount = 5
 
 // resizeSystemShard gives the system shard SystemVoterCount replicas if that many nodes can hold one. It drops a replica beyond
 // ReplicationFactor that has to leave if no node can replace it, so that a drain or a removal ends and a full disk is emptied.
+// Where the zones are too uneven for that many, it keeps fewer, so that the loss of a zone still leaves a majority.
 func (p *planner) resizeSystemShard() {
 	shard := &p.shards[model.SystemShard]
 	eligible := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !m.IsEligible() || m.Space != Sufficient })
-	hasSpareNode := func() bool {
-		return slices.ContainsFunc(eligible, func(m *member) bool { return !slices.Contains(p.replicas[shard.ID], m) })
-	}
+	isUneven := hasUnevenZones(eligible)
 	for _, replica := range p.replicas[shard.ID] {
-		if len(shard.Replicas) > ReplicationFactor && (p.needsRepair(shard, replica) || replica.Draining || replica.Space == Full) && !hasSpareNode() &&
-			(shard.IsMoving() || p.canSend(shard)) {
+		replicas := p.replicas[shard.ID]
+		if len(replicas) <= ReplicationFactor {
+			break
+		}
+		hasSpareNode := slices.ContainsFunc(eligible, func(m *member) bool { return !slices.Contains(replicas, m) })
+		cannotBeReplaced := (p.needsRepair(shard, replica) || replica.Draining || replica.Space == Full) && !hasSpareNode
+		overloadsZone := isUneven && p.isStable(shard) && 2*replica.countZoneConflicts(replicas, nil) >= len(replicas)
+		if (cannotBeReplaced || overloadsZone) && (shard.IsMoving() || p.canSend(shard)) {
 			p.addToMoveCounts(shard, -1)
 			shard.Replicas, shard.Joining = subtractNodes(shard.Replicas, replica.ID), subtractNodes(shard.Joining, replica.ID)
 			shard.Leaving = append(slices.Clone(shard.Leaving), replica.ID)
@@ -28,11 +33,22 @@ func (p *planner) resizeSystemShard() {
 			p.addToMoveCounts(shard, +1)
 		}
 	}
-	if p.isClusterVersion5 && len(eligible) >= SystemVoterCount && p.isStable(shard) {
+	if p.isClusterVersion5 && len(eligible) >= SystemVoterCount && !isUneven && p.isStable(shard) {
 		for range SystemVoterCount - len(shard.Replicas) {
 			p.replaceReplica(shard, nil)
 		}
 	}
+}
+
+// hasUnevenZones reports whether ReplicationFactor voters among members can survive the loss of any zone, but SystemVoterCount cannot.
+func hasUnevenZones(members []*member) bool {
+	countsByZone, voterCount := map[int]int{}, 0
+	for _, m := range members {
+		if countsByZone[m.zone]++; countsByZone[m.zone] <= SystemVoterCount/2 {
+			voterCount++
+		}
+	}
+	return len(countsByZone) >= ReplicationFactor && voterCount < SystemVoterCount
 }
 
 // AddSystemVoters gives the system shard of a result of NewMap the voters that its ClusterVersion allows.

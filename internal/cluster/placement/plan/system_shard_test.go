@@ -46,3 +46,22 @@ func TestPlanMoves_systemShardSurvivesAZone(t *testing.T) {
 		require.ElementsMatch(t, []int{2, 2, 1}, []int{voterCounts["z0"], voterCounts["z1"], voterCounts["z2"]})
 	}
 }
+
+func TestPlanMoves_systemShardSurvivesTheLargestOfUnevenZones(t *testing.T) {
+	m := NewMap("test", createNodes(0, 3, 3), 20)
+	m.ClusterVersion = model.ClusterVersion5
+	requireVoterCounts := func(expected map[string]int, changed ...Node) {
+		t.Helper()
+		m, _ = runPlanner(t, updateNodes(m, changed...))
+		voterCounts := map[string]int{}
+		for _, voter := range m.Shards[model.SystemShard].Replicas {
+			voterCounts[m.GetNode(voter).Zone]++
+		}
+		require.Equal(t, expected, voterCounts)
+	}
+	requireVoterCounts(map[string]int{"z0": 1, "z1": 1, "z2": 1}, createNodes(3, 2, 1)...)
+	added := createNodes(7, 1, 3)[0]
+	requireVoterCounts(map[string]int{"z0": 2, "z1": 2, "z2": 1}, added)
+	added.Liveness = Dead
+	requireVoterCounts(map[string]int{"z0": 1, "z1": 1, "z2": 1}, added)
+}
