@@ -232,6 +232,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A default branch named `refs/heads/NAME` became `NAME`](bugs/default-branch-with-ref-prefix.md)
 - [A merge refused its own default author](bugs/default-merge-author.md)
 - [The second push of `repo import --prune` overwrote other pushes](bugs/deferred-pruning-overwrote-push.md)
+- [A delayed pre-vote begins an election two terms ahead](bugs/delayed-pre-vote.md)
 - [The deletion of a namespace took another one's job for its own](bugs/deletion-job-key.md)
 - [A compaction expanded a repository 500 times](bugs/delta-expansion.md)
 - [The dirty pages of a checkpoint filled its worker's cgroup](bugs/dirty-checkpoint-pages.md)
@@ -345,6 +346,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Open: a rejected push gets an unknown outcome while releases are mixed](bugs/mixed-gateways-unknown-outcome.md)
 - [A move waits for a node that cannot store extents, even if it drains](bugs/move-waits-for-failing-extent-store.md)
 - [A firewall test failed on a kernel with Multipath TCP](bugs/multipath-tcp-test-listener.md)
+- [A second process takes the name of a seed at which nodes queue](bugs/name-check-in-seed-queue.md)
 - [A repeated namespace deletion reported no more repositories](bugs/namespace-deletion-reused-plan.md)
 - [A namespace purge ended the window of a concurrent deletion](bugs/namespace-purge-kept-windows.md)
 - [The main job was refused beside six tenants](bugs/neighbour-refusals.md)
