@@ -99,5 +99,70 @@ connect to the owner, as [the proxy](../design/proxy.md) does.
 
 ## Three plain nodes
 
-The suspicion was that the limiter's wait for a busy repository causes the worse fetch p99. Without that wait, one run on a busy guest took 472 µs against 506, with a fetch p99 of 35 ms against 47.
-Release 0b2bdf3 took 351 µs and 26 ms. Three further rounds, while the host withheld much CPU time, showed no difference from the wait. **The cause is still not established, and the loss has not been won back.**
+With `bench session`, plain HTTP and uneven traffic, an operation took 506 µs where release 0b2bdf3 took 351. **The loss has not been won back.** Almost half of it is the price of two checks, and the rest has no single source.
+
+### Switches on a quiet machine
+
+Four clusters of three nodes ran side by side on a 32-core machine, each with four vCPUs and a generator on four others. The variants took random positions in each of six rounds. The command was
+`session --cluster-shards 48 --sessions 500 --commits 50 --batch-setup --warmup 3s --duration 10s --seed 7`. The host withheld 87 to 178 vCPU seconds from each round of 46 s. No operation failed or was refused.
+
+| µs for an operation | Each round | Median | Median fetch p99, ms |
+| --- | --- | --: | --: |
+| 0b2bdf3 | 528, 448, 437, 436, 462, 424 | 443 | 42 |
+| b552898 | 700, 672, 683, 644, 675, 662 | 674 | 61 |
+| With the five [small changes](#small-changes), as in all further rows | 708, 696, 673, 650, 679, 639 | 676 | 62 |
+| No wait for a busy repository | 707, 680, 692, 658, 664, 649 | 672 | 63 |
+| Always all threads | 796, 721, 692, 660, 677, 675 | 685 | 69 |
+| Protocol v0 for every fetch | 629, 593, 580, 573, 590, 597 | 592 | 54 |
+| Those three together | 692, 611, 570, 552, 604, 567 | 587 | 53 |
+| The same without term reports | 668, 591, 552, 547, 569, 570 | 570 | 57 |
+
+Of the 233 µs, about 85 are the request and the call that [protocol v2](../design/valid-packs.md#protocol-v2) adds to a fetch. Release 0b2bdf3 answered in v0, which lost tags. Term reports cost about 18, which is
+near the error. Wrong guess: the limiter's wait explains neither the CPU time nor the p99. That leaves about 125 µs with the same protocol.
+
+### Differential profile
+
+Three clusters of three nodes shared four vCPUs for the same 32 s, each with 200 sessions at 300 operations/s, and `perf record -g` sampled their nodes and workers. This is one run on a guest whose host withheld about a third of its CPU
+time, at a rate at which caches are cold. Rows without a relevant change differ by up to 20% between the last two columns. Both of those speak protocol v2.
+
+| Sampled µs for an operation | 0b2bdf3 | 6721651 | With LFS, narrow tokens and feed partitions |
+| --- | --: | --: | --: |
+| The HTTP server and clients' sockets | 105 | 182 | 174 |
+| The owner | 43 | 105 | 98 |
+| Git handlers | 22 | 51 | 48 |
+| Workers | 87 | 125 | 113 |
+| Admission and the limiter at the gateway | 7 | 28 | 26 |
+| Routing and calls | 145 | 176 | 160 |
+| Tokens | 10 | 21 | 21 |
+| Raft and applying | 71 | 82 | 81 |
+| The runtime's scheduler, collector and monitor thread | 130 | 148 | 134 |
+| The log's syncs | 39 | 39 | 31 |
+| Other work, such as scrubs and health probes | 27 | 49 | 45 |
+| **Sum** | **686** | **1,006** | **930** |
+
+**The three new features add nothing that this profile can show.** In a profile with client TLS, LFS has no visible function, and the feed's outbox and the usage counters take about 3 µs of 1,200.
+
+The HTTP server and the owner have grown most, by more than the third more requests and the half more calls explain. Release 0b2bdf3 had a server of its own for plain HTTP, which answered a challenge on the accepting goroutine, and
+which [the common server](../design/http-server.md) replaced. A profile of both with protocol v0 would separate the two effects, and was not obtained.
+
+Within the rows, nothing is large. With client TLS, all map operations together take 42 µs of 1,200, and the largest site 3.1. Channels take 26, contexts 13, `sync.Pool` 11, clocks 7, metrics 6 and timers 3.
+
+### Small changes
+
+**Together they gained nothing measurable:** 676 µs against 674. By the profile they could remove at most 1.6%.
+
+| Change | Its part of the profile, in µs of 1,200 | Outcome |
+| --- | --: | --- |
+| A connection's writer waits on one channel instead of two | 4.2 for the whole wait | Kept |
+| A fetch creates the context of its keepalives only when they start | 1.3 | Kept |
+| Basic credentials are decoded on the stack | 3.6 for the whole parser | Kept. It saves one of two allocations |
+| A copy-on-write map for peers and their latencies (d1eb00c) | 7 | Removed again. Wrong guess: that `sync.Map` allocates its key. A warm lookup took 17 ns instead of 25 |
+| A pool for the state of a Git request | 3 | Dropped. A pointer that outlasts its request would reach another client's claims |
+
+| Not built | Reason |
+| --- | --- |
+| A cache of verified tokens | The second verification in a request takes 1 µs for an operation. The first is slow because of cache misses, which a lookup would have too |
+| No `MSG_PEEK` after each accept | It decides the eviction grace of a silent connection |
+| No failed read after a response | The runtime's poller forgets earlier readiness before each read, so input that had already arrived would be missed |
+
+A node's allocation profile attributed a fifth of all bytes to one `select`, which cannot have allocated them. Presumably each rise of `GOMAXPROCS`, of which that node had several a second, makes the runtime sample the new processor's first allocation.
