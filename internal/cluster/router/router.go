@@ -7,6 +7,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,6 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/cowmap"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/support/wait"
@@ -47,7 +47,7 @@ type Router struct {
 	network   *transport.Network
 	directory model.Directory
 	routes    model.ShardTable[route]
-	latencies cowmap.Map[model.NodeID, nodeLatency]
+	latencies sync.Map // model.NodeID -> *nodeLatency
 }
 
 // route is what this node last learned about a shard.

@@ -37,7 +37,11 @@ type nodeLatency struct {
 func isMuchLonger(duration, other time.Duration) bool { return duration > slowFactor*other+slowMargin }
 
 func (r *Router) getLatency(node model.NodeID) *nodeLatency {
-	return r.latencies.GetOrCreate(node, func() *nodeLatency { return new(nodeLatency) })
+	value, found := r.latencies.Load(node)
+	if !found {
+		value, _ = r.latencies.LoadOrStore(node, new(nodeLatency))
+	}
+	return value.(*nodeLatency)
 }
 
 func (l *nodeLatency) getReportWait(now time.Time) time.Duration {

@@ -19,7 +19,6 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/connlimit"
-	"gitfleet/internal/support/cowmap"
 	"gitfleet/internal/support/socket"
 	"gitfleet/internal/support/status"
 )
@@ -52,17 +51,17 @@ type Config struct {
 
 // Network connects a node to the others through one port with mutual TLS.
 type Network struct {
-	config      Config
-	privateKey  ed25519.PrivateKey
-	listener    net.Listener
-	mux         *Mux
-	executor    *executor
-	streams     *streamService
-	relayDials  *rate.Limiter
-	onMessage   atomic.Pointer[func(model.NodeID, []byte)]
-	onRefusal   atomic.Pointer[func(model.NodeID)]
-	peers       cowmap.Map[model.NodeID, peer]
-	seeds       cowmap.Map[destination, peer]
+	config     Config
+	privateKey ed25519.PrivateKey
+	listener   net.Listener
+	mux        *Mux
+	executor   *executor
+	streams    *streamService
+	relayDials *rate.Limiter
+	onMessage  atomic.Pointer[func(model.NodeID, []byte)]
+	onRefusal  atomic.Pointer[func(model.NodeID)]
+	// peers maps a model.NodeID, or the destination of a seed, to its *peer.
+	peers       sync.Map
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
@@ -166,15 +165,16 @@ func (n *Network) GetUrgentSeed(address string) Endpoint {
 }
 
 func (n *Network) getSeed(to destination) *peer {
-	return n.seeds.GetOrCreate(to, func() *peer {
-		return &peer{network: n, seedAddress: to.seedAddress, isUrgent: to.isUrgent, redialBackoff: seedRedialBackoff}
-	})
+	found, _ := n.peers.LoadOrStore(to, &peer{network: n, seedAddress: to.seedAddress, isUrgent: to.isUrgent, redialBackoff: seedRedialBackoff})
+	return found.(*peer)
 }
 
 func (n *Network) getPeer(node model.NodeID) *peer {
-	return n.peers.GetOrCreate(node, func() *peer {
-		return &peer{network: n, id: node, redialBackoff: redialBackoff, relayBackoff: relayBackoff}
-	})
+	found, ok := n.peers.Load(node)
+	if !ok {
+		found, _ = n.peers.LoadOrStore(node, &peer{network: n, id: node, redialBackoff: redialBackoff, relayBackoff: relayBackoff})
+	}
+	return found.(*peer)
 }
 
 // Send queues a copy of payload for another node without blocking. Messages may be lost.

@@ -40,8 +40,8 @@ var errNoRelay = errors.New("no other node is connected")
 
 // ChooseConnectedPeers returns up to maxCount random nodes that have a direct connection to this one.
 func (n *Network) ChooseConnectedPeers(maxCount int, excluded ...model.NodeID) (nodes []model.NodeID) {
-	for _, p := range n.peers.GetEntries() {
-		if !slices.Contains(excluded, p.id) {
+	for _, value := range n.peers.Range {
+		if p := value.(*peer); p.id != 0 && !slices.Contains(excluded, p.id) {
 			if current := p.current.Load(); current.isUsable() && current.relay == 0 {
 				nodes = append(nodes, p.id)
 			}
