@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -199,9 +200,17 @@ func callNode[Q, R any](n *testNode, method transport.Method[Q, R], request *Q) 
 	return method.Call(n.t.Context(), n.network.Mux(), request)
 }
 
+// requireCall requires success. An attempt of newAttempt has the base 0, which expires in a test that writes
+// for minutes. Such an attempt is repeated once with the base that the owner returns, as a router would.
 func requireCall[Q, R any](n *testNode, method transport.Method[Q, R], request *Q) *R {
 	n.t.Helper()
 	response, err := callNode(n, method, request)
+	if status.GetCode(err) == status.AttemptExpired {
+		if attempt := reflect.ValueOf(request).Elem().FieldByName("Attempt"); attempt.IsValid() && attempt.FieldByName("BaseIndex").IsZero() {
+			attempt.Set(reflect.ValueOf(model.Attempt{Nonce: rand.Uint64(), BaseIndex: status.Convert(err).Index}))
+			response, err = callNode(n, method, request)
+		}
+	}
 	require.NoError(n.t, err)
 	return response
 }
