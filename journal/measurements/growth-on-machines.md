@@ -3,3 +3,55 @@
 **Question.** A cluster is created with default settings on three one-core machines, which then hold all 8,192 shards. Many machines start at once and join.
 Do the three keep serving while they send everything, how long does that take, and do the owners end within 20% of even? Processes on one machine share
 its idle cores and have no network, so they cannot show a sender that has one core and a slow link.
+
+**Answer.** With 100 nodes they did. With 973 nodes the cluster of 6721651 stopped serving, for four reasons that are now removed. The last run refused no request, and ended with
+7 to 9 leaderships on each node. It needed a restart with one further change to get there in time, so **no single run of the final code has gone from the start to the balance.**
+
+## Method
+
+100 virtual machines had one core and 4 GiB, in three zones, and a generator had four cores. Their packets pass through a tunnel on the same core, and their hosts withheld up to a
+third of it, so a saturated seed got only 0.2 to 0.5 cores. The seeds ran one node each. The other machines ran one node, or ten with `--cgroup=off`. All of those started within a second.
+The cluster had 8,000 written forks in the first run and 2,000 in the others, so it moved almost no data. Each row is one run, and the machines differ between rows.
+
+```sh
+bench session --urls ALL --check-readiness --batch-setup --parents shared/b1 --zipf 0 --sessions 500 --rate 60 --echo-port 8402 --start-at TIME
+bench rebalance --urls SEEDS --live-nodes 973 --start-at TIME
+```
+
+| Run | Nodes | Change | All joined, s | Moves a second | Result |
+|--:|--:|---|--:|--:|---|
+| 1 | 100 | None; 80 operations/s | 13 | 75, and 15 near the end | No refusal. Balanced after 451 s, with 81 to 86 leaderships. Push p99 2.2 s |
+| 2 | 973 | A heartbeat visits only its sender's replicas; faster steps | Never | 0 | **Outage.** 8 nodes had joined after 111 s, and no shard had a leader |
+| 3 | 973 | Seeds queue their handshakes | 136 | 37, falling to 23 | 17 of 25,700 requests refused, all during the joins. Stopped at 67% |
+| 4 | 973 | No balancing during joins; a higher limit for a node far above the mean | 77 | About 45 | Up to 1,027 moves at once, and hundreds of leaderless shards. Stopped |
+| 5 | 973 | At most 256 moves | 126 | About 30, then 0 | **Outage** from 145 s, with 2,555 moves |
+| 6 | 973 | At most 24 receivers; waiting moves count; campaigns back off | 91 | 120 | No refusal, but the receivers were overfilled and had to send again. Stopped |
+| 7 | 973 | A receiver stops at 95% of the mean | 77 | 90, and 8 after 350 s | No refusal in 400 s. Push p99 1.1 s, and 83 ms for the control. 78 replicas on the fullest node at 592 s |
+| 7 | | Restarted with receivers that fill to the mean | | | Balanced 97 s after the restart |
+
+| After the growth | 100 nodes | 973 nodes on 100 cores | Target |
+|---|--:|--:|--:|
+| Listing, slowest of ten | 0.68 s | 0.77 s | 1 s |
+| Revocation, slowest of ten | **1.6 s** | **1.6 s** | 1 s |
+| Simultaneous restart: last node ready; every shard has three copies | 3.4 s; about 5 s | 56 s; **85 s** | 60 s |
+| Idle CPU of the median node, in the 25 s after ten revocations | **2.0%** | Not measured | 1.5% |
+
+## The causes
+
+1. **Joins had no bound.** Each new node dialed all three seeds every second. One seed accepted 50,000 connections and computed 11,800 handshakes for 970 callers, and
+   each caller that got through downloaded the map. A seed of a running cluster now lets such handshakes wait, and serves 8 a second for each core. Refusing them was rejected: a refusal
+   costs a connection, and those alone saturated the tunnel.
+2. **A move that waited made room for another.** That is right for a repair. But when overload made shards leaderless, the planner added 2,300 optional moves to them.
+3. **A sender pays for each receiver, not for each move.** 256 moves to 256 nodes mean as many handshakes, and heartbeats with each. The wrong guess was that joins were the only
+   problem: run 5 postponed the moves until they had ended, and failed worse. Run 4 had filled a few early nodes by accident, at 80 moves a second, which showed the cause.
+4. **Campaigns did not back off.** 8,192 leaderless replicas each campaigned three times a second, which took a third of a seed's CPU time. The gain of the backoff was not measured alone.
+
+The limit of a node also fell with its replicas, so the seeds emptied ever more slowly. A planner test that completes all moves of a round together missed the overfilling of run 6. The test now completes half of them.
+
+## What stands in the way
+
+- While moves change the groups of two nodes, their digests differ, and all their groups stay awake. That is about a third of a seed's CPU time. Tolerating a difference for some seconds
+  would delay the elections that depend on it, and was not built.
+- The nodes of a join wave are known only to the placement leader. In runs 6 and 7 moves went on during the joins, presumably because shard 0 had changed its leader. The first nodes then get too many replicas.
+- A revocation still writes to every shard.
+- In the planner alone, filling few nodes at a time raises the median number of peers from 31 to 38 for 100 nodes, and lowers it from 32 to 25 for 973.
