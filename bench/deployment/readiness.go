@@ -10,10 +10,11 @@ import (
 	"gitfleet/internal/support/wait"
 )
 
-// These are the settings of deploy/haproxy.cfg.
+// These follow deploy/haproxy.cfg. It waits 5 s for an answer, but only 500 ms for the new connection of each check, so
+// a timeout of 1 s drops a vanished machine about as early.
 const (
 	checkInterval       = 500 * time.Millisecond
-	checkTimeout        = 5 * time.Second
+	checkTimeout        = time.Second
 	unreadyFailureCount = 2
 )
 
