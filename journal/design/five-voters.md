@@ -65,5 +65,6 @@ With five voters, `test/storm` failed once beside a fault run on the same four o
 It passed on quieter cores, where that phase took 8.7 s. Overloaded cores are a known cause, but the share of the two further voters was not measured.
 
 A run beside six busy loops on four cores repeated the failure, after the restart of all nodes. Shard 0 elected leaders and committed throughout, but four of its voters led in turn,
-and voters were demoted 13 times in 150 s. Two of those leaders marked 906 and 403 running nodes as down, and the test's process then ran out of file descriptors.
+and voters were demoted 14 times in 150 s. Two of those leaders marked 906 and 403 running nodes as down, and the test's process then ran out of file descriptors.
 So it is a collapse of the reports under overload, and no failure of the elections. Whether the five voters or the transfers off a slow node make it likelier is still open.
+One run of 6721651 under a similar load had not finished that phase either when it was stopped after about 90 s.
