@@ -76,5 +76,5 @@ One run each. The first two ran on a quiet 32-core machine, with the servers on 
 The cause of the miss is not known. The host withheld 16 vCPU seconds, and the generator ran the downloads and the sessions in one process.
 A gateway also learns a repository's family only from an advertisement, so the 1,000 forks had 1,000 accounts in the limiter instead of one.
 
-The runs with 1 GiB and with 20 GiB did not finish within their timeouts of 80 and 95 s, on a disk that took about 13 s for three copies of 1 GiB. The largest object
+The run with 1 GiB is in [Performance](../../docs/performance.md#git-lfs). One with 20 GiB did not finish within its timeout of 95 s. The largest object
 that git-lfs has uploaded so far has 600 MiB.

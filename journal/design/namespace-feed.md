@@ -79,6 +79,7 @@ These counts follow from the intervals. With 8,192 shards, few pushes share a sh
 
 ### What stands in the way
 
+On a quiet machine the feed [meets its target](../../docs/performance.md#large-namespaces). The following runs show it under overload.
 Three nodes and the benchmark shared four cores of a machine with a load average of 25 to 130, so these single runs bound nothing but the CPU time.
 
 | Offered events/s, readers | Delivered | Lag in s: p50, p99 | Server µs for an event |

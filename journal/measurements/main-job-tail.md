@@ -55,3 +55,9 @@ These ran in this order on one machine, through proxies, after a warm-up of 20 s
 
 The period of 3 s is gone, and an operation costs no more: 954 and 972 µs. Pushes meet the required 30 ms and **miss the goal of 15**. The highest rate that was tried, 10,000 a second or 833 for each core, is within
 the limits. These are not three alternating runs, and the first run on a new machine is always disturbed most. Higher rates, plain git and a window of 330 s were not measured after the change.
+
+## A window of 330 s
+
+One run of commit 227073c at 8,200 operations/s had a p99 of 7.3 s for a push, 7.2 s for a fetch and 7.5 s for a fork, and a median of 217 ms for a push. The host withheld 3,035 vCPU seconds in
+its 428 s, against 1 to 82 in the other runs of the main job on that commit. All 2.7 million operations completed correctly, at 992 µs each. The five slowest took 13 to 18 s, between seconds 210 and 220.
+The run has no timeline, so it does not show that the host was the only cause. It has to be repeated, with `--timeline`.

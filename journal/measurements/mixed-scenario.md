@@ -57,7 +57,22 @@ tenth waited behind all clones of its family that had not begun. The second was 
 
 ## Result
 
-[performance.md](../../docs/performance.md#the-mixed-scenario) has the two full runs, both of which the host disturbed. Four earlier runs on 12 nodes had a burst of 20 s
+The host disturbed both full runs of commit 4340525. It withheld 1.7 to 4.1 of the 12 vCPUs from second 70 of run 1, and 0.2 to 2.3 throughout run 2.
+
+| | Limit | Run 1 | Run 2 |
+|---|--:|--:|--:|
+| Session operations a second | | 3,916 | 3,844 |
+| Session push, p99 in ms | 50 | **6,226** | **2,884** |
+| The same before the burst | | 18 | 84 |
+| Session fetch, p99 | 50 | **6,226** | **2,949** |
+| Session fork, p99 | 100 | **6,488** | **3,277** |
+| Fork of the burst, p99 | 100 | 80 | **2,884** |
+| Push to its parent, p99 | 50 | **15,860** | **31,982** |
+| Refused; failed | 0 | **1,651; 6,672** | **795; 2,541** |
+| Last clone, s | 90 | **108** | 74 |
+| 600 MB push in s, and alone | 3x | **25**, 3.2 | **26**, 4.9 |
+
+Four earlier runs on 12 nodes had a burst of 20 s
 and a smaller pack with the same index, and preceded the fourth row of the changes. Their worst second was 224 to 387 ms, against 90 ms in the first five seconds afterwards.
 
 The small shape, with 10,000 sessions, 21 writers and 20 s of forks, alternated between a123335 and aaf9de8. It gives the large push, the race and the parent
@@ -96,5 +111,5 @@ The parent's p99 was many times that of the sessions. Reading the limiter gave o
 credit of its family, which the clones of 10,000 forks have used up. It was then repeated in an exclusive worker, after a wait for that family's whole deficit: up to
 500 ms of cost at a floor of 25 ms a second. The parent's writes are serial, so its later pushes waited too. A simulation shows that wait, and a repository's own credit now admits the call.
 
-**That this was the measured tail is not shown, and the scenario was not measured again.** One attempt on a quiet machine ended after 270 s, while git was still generating the datasets.
+**That this was the measured tail is not shown.** In [one later run](../../docs/performance.md#the-mixed-scenario), the parent's p99 was 123 ms and that of the sessions 52.
 A small run before the change, on three overloaded vCPUs, had a p99 of 1.9 s for the parent and 0.4 s for the sessions, but the rate limit of the log dropped the parent's slowest requests.

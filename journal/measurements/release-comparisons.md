@@ -2,7 +2,20 @@
 
 ## abfd680 against 06eae7c, with 30,000 sessions
 
-[Performance](../../docs/performance.md#against-the-previous-release) has the command, the rates and the p99s. The setup of `bench fleet` makes about 810,000 pushes, which
+The command is that of [Performance](../../docs/performance.md#against-the-previous-release), with `--warmup 20s --duration 100s`.
+
+| Each run | 06eae7c | abfd680 | abfd680 through proxies |
+|---|---|---|---|
+| Operations a second | 8,269, 8,168, 8,050 | 9,122, 9,261, 8,967 | 18,954, 19,654, 19,509 |
+| For each server core | 724, 714, 703 | 809, 821, 799 | 1,691, 1,764, 1,761 |
+| Its ratio to 06eae7c, by medians | | **1.13, which misses the target of 1.3** | 2.47 (target 2.3) |
+| For each core, with the proxies' CPU | | | 980, 1,014, 1,014, or 1.42 times |
+| Push p99, ms | 108, 111, 107 | 119, 95, 107 | 352, 336, 352 |
+| Fetch p99, ms | 94, 95, 93 | 113, 89, 98 | 336, 319, 340 |
+| Fork p99, ms | 166, 158, 168 | 195, 170, 182 | 958, 1,180, **5,374** |
+| vCPU seconds that the host withheld | 3, 2, 2 | 2, 2, 2 | 2, 5, 16 |
+
+The setup of `bench fleet` makes about 810,000 pushes, which
 takes minutes for each run. So these runs used `session --batch-setup --zipf 0`, which has the same load after one setup push for each session. The two setups were not compared.
 
 | Each run | 06eae7c | abfd680 | Through proxies |
