@@ -61,3 +61,6 @@ the limits. These are not three alternating runs, and the first run on a new mac
 One run of commit 227073c at 8,200 operations/s had a p99 of 7.3 s for a push, 7.2 s for a fetch and 7.5 s for a fork, and a median of 217 ms for a push. The host withheld 3,035 vCPU seconds in
 its 428 s, against 1 to 82 in the other runs of the main job on that commit. All 2.7 million operations completed correctly, at 992 µs each. The five slowest took 13 to 18 s, between seconds 210 and 220.
 The run has no timeline, so it does not show that the host was the only cause. It has to be repeated, with `--timeline`.
+
+A window of 155 s on commit 545fe2d had a p99 of 74 ms for a push, 52 ms for a fetch and 166 ms for a fork, at 1,015 µs for each operation. The host withheld 960 vCPU seconds in its 240 s.
+Both disturbed runs had this load, so its many wake-ups of idle vCPUs may themselves cause the waiting. That was not tested.
