@@ -1,5 +1,5 @@
-// Package rules checks that each safety rule of docs/safety-rules.md has a test that fails when the
-// rule is broken. A file in testdata has these kinds of lines, with paths relative to internal:
+// Package rules checks that each safety rule has a test that fails when the rule is broken, and generates
+// docs/safety-rules.md. A file in testdata has these kinds of lines, with paths relative to internal:
 //
 //	rule TEXT            begins a rule
 //	test PACKAGE NAME    names the test that must fail under the following mutations
@@ -42,14 +42,16 @@ func readText(t *testing.T, path string) string {
 	return string(content)
 }
 
-func listMutations(t *testing.T) (mutations []mutation) {
+// parseTestdata returns a value for each line with selectedKeyword, which has the fields that are set at that line.
+func parseTestdata(t *testing.T, selectedKeyword string) (mutations []mutation) {
 	paths, err := filepath.Glob("testdata/*.txt")
 	require.NoError(t, err)
 	for _, path := range paths {
 		var current mutation
 		for index, line := range strings.Split(readText(t, path), "\n") {
 			current.position = fmt.Sprint(filepath.Base(path), ":", index+1)
-			switch keyword, value, _ := strings.Cut(line, " "); keyword {
+			keyword, value, _ := strings.Cut(line, " ")
+			switch keyword {
 			case "rule":
 				current.rule = value
 			case "test":
@@ -60,9 +62,11 @@ func listMutations(t *testing.T) (mutations []mutation) {
 				current.original = value
 			case "+":
 				current.replacement = value
-				mutations = append(mutations, current)
 			default:
 				require.Empty(t, line, current.position)
+			}
+			if keyword == selectedKeyword {
+				mutations = append(mutations, current)
 			}
 		}
 	}
@@ -70,11 +74,10 @@ func listMutations(t *testing.T) (mutations []mutation) {
 	return mutations
 }
 
-func TestRules_areDocumentedAndNameExistingTests(t *testing.T) {
-	rows := strings.Split(readText(t, "../../docs/safety-rules.md"), "\n")
-	for _, m := range listMutations(t) {
-		isRow := func(row string) bool { return strings.Contains(row, m.rule) && strings.Contains(row, m.testName+"`") }
-		assert.True(t, slices.ContainsFunc(rows, isRow), "docs/safety-rules.md lacks the rule or the test of %s", m.position)
+func listMutations(t *testing.T) []mutation { return parseTestdata(t, "+") }
+
+func TestRules_nameExistingTests(t *testing.T) {
+	for _, m := range parseTestdata(t, "test") {
 		paths, err := filepath.Glob(filepath.Join(sourceDirectory, m.testPackage, "*_test.go"))
 		require.NoError(t, err)
 		hasTest := func(path string) bool { return strings.Contains(readText(t, path), "func "+m.testName+"(") }
