@@ -6,4 +6,12 @@
 - **Fix:** `TCP_DEFER_ACCEPT` has already withheld a silent connection for 1 s, which now counts as its grace. The push takes 0.04 s.
 - **Test:** `TestServer_graceIncludesTheDeferredAccept`.
 - **Cost:** One more system call for each connection.
-- **Open:** A connection that sends an incomplete request still gets the grace. Without it, TLS clients lose their connections and direct ones get 504, which is worse than a delay. `TestServer_incompleteRequestsDoNotDelayANewOne` is expected to fail.
+
+## Connections that send one byte
+
+- **Symptom:** Beside `idle-connections` of `bench neighbours`, the p99 of the sessions rose 59 times, to 1 s.
+- **Cause:** One byte ends the deferred accept, and earned the whole grace. The node accepted 7,500 such connections a second, and all others waited behind them.
+- **Fix:** The grace covers a round trip, and a client needs none for its first message. A connection whose first TLS record or request head is incomplete when it is accepted gets 10 ms.
+- **Rejected:** No grace at all loses the TLS handshakes of distant clients. Closing such a connection at once loses a client whose two packets arrive apart, although thousands of others are older.
+- **Tests:** `TestServer_incompleteRequestsDoNotDelayANewOne`, which had been expected to fail, and `TestServer_completeClientHelloGetsTheWholeGrace`.
+- **Open:** A client that stops after a whole ClientHello, or after a forwarded request, still gets the grace. A node cannot tell it from a distant one.

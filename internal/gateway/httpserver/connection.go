@@ -78,7 +78,7 @@ type connection struct {
 	handlerState any
 	// graceDeadline is the end of Config.EvictionGrace for the current wait, or nil if that has none.
 	graceDeadline atomic.Pointer[time.Time]
-	// firstGrace is the part of Config.EvictionGrace that remained for the first wait when the connection was accepted.
+	// firstGrace is the result of getFirstGrace.
 	firstGrace time.Duration
 
 	mutex sync.Mutex
@@ -100,11 +100,8 @@ func GetConnectionState[T any](writer http.ResponseWriter) *T {
 	return r.state.conn.handlerState.(*T)
 }
 
-func newConnection(server *Server, accepted net.Conn, hasInput bool) *connection {
-	c := &connection{server: server, firstGrace: server.config.EvictionGrace}
-	if !hasInput { // The kernel has withheld the connection for that long.
-		c.firstGrace -= deferredAcceptSeconds * time.Second
-	}
+func newConnection(server *Server, accepted net.Conn, firstGrace time.Duration) *connection {
+	c := &connection{server: server, firstGrace: firstGrace}
 	c.socket = socket.WrapClient(accepted, server.config.StallTimeout, &c.slot)
 	c.stream = c.socket
 	c.startGrace(c.firstGrace)

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"encoding/binary"
 	"time"
 
 	"gitfleet/internal/support/status"
@@ -8,6 +9,9 @@ import (
 
 // connectionsPerEviction is the ratio of Config.MaxConnections to the evicted connections that may still be open.
 const connectionsPerEviction = 8
+
+// incompleteMessageGrace covers the interval between two packets of one message.
+const incompleteMessageGrace = 10 * time.Millisecond
 
 // errEvicted is the error of a request body whose connection was evicted before the rest arrived.
 var errEvicted = status.Errorf(status.Overloaded, "this node has too many connections; nothing was applied, retry the request")
@@ -18,6 +22,32 @@ var errEvicted = status.Errorf(status.Overloaded, "this node has too many connec
 func (c *connection) beginEviction() {
 	c.isEvicted.Store(true)
 	c.disableWaitsAfterGrace()
+}
+
+// getFirstGrace returns the grace of a connection that had sent input when it was accepted.
+//
+// Connections that never proceed are accepted at a rate of MaxConnections per grace, and all others wait behind them in the
+// listener's backlog. The grace covers a round trip, and a client needs none to complete its first message.
+func (s *Server) getFirstGrace(input []byte) time.Duration {
+	switch grace := s.config.EvictionGrace; {
+	case len(input) == 0: // The kernel has withheld the connection for that long.
+		return grace - deferredAcceptSeconds*time.Second
+	case len(input) == inputBufferBytes || s.hasCompleteMessage(input):
+		return grace
+	default:
+		return min(grace, incompleteMessageGrace)
+	}
+}
+
+// hasCompleteMessage reports whether input starts with a whole TLS record or, without TLS, with the whole head of a request.
+func (s *Server) hasCompleteMessage(input []byte) bool {
+	if s.config.TLS != nil {
+		const lengthOffset, headerBytes = 3, 5
+		return len(input) > headerBytes && len(input) >= headerBytes+int(binary.BigEndian.Uint16(input[lengthOffset:]))
+	}
+	var head scannedHead
+	head.scanBytes(input)
+	return head.isComplete
 }
 
 // startGrace precedes a wait for a TLS handshake or for the head of a request.

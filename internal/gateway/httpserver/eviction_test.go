@@ -4,8 +4,10 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -187,14 +189,40 @@ func TestServer_graceIncludesTheDeferredAccept(t *testing.T) {
 }
 
 func TestServer_incompleteRequestsDoNotDelayANewOne(t *testing.T) {
-	server := startServer(t, "http", Config{MaxConnections: 1, EvictionGrace: time.Hour})
-	server.connectClient("P")
-	server.connectClient("P")
-	require.Eventually(t, func() bool { return server.countConnections() == 2 }, time.Minute, time.Millisecond)
-	client := server.connectClient(formatRequest("/", "new"))
-	require.NoError(t, client.SetDeadline(time.Now().Add(shortStallTimeout)))
-	response := client.readResponse()
-	knownbug.ExpectFailure(t, "evicted connections with an incomplete request delay new ones", func(t require.TestingT) {
-		require.Equal(t, "200 new <nil>", response)
+	runOnPlainAndTLS(t, Config{MaxConnections: 1, EvictionGrace: time.Hour}, func(t *testing.T, server testServer) {
+		plainServer, prefixes := server, []string{"P", "POST / HTTP/1.1\r\nHost: h\r\n"}
+		if plainServer.clientTLS = nil; server.clientTLS != nil {
+			prefixes = []string{"\x16", "\x16\x03\x01\x02\x00\x01"}
+		}
+		for _, prefix := range append(prefixes, prefixes...) {
+			plainServer.connectClient(prefix)
+		}
+		require.Equal(t, "200 new <nil>", server.connectClient(formatRequest("/", "new")).readResponse())
 	})
+}
+
+// hookedReader calls beforeRead before each read.
+type hookedReader struct {
+	net.Conn
+	beforeRead func()
+}
+
+func (r hookedReader) Read(buffer []byte) (int, error) {
+	r.beforeRead()
+	return r.Conn.Read(buffer)
+}
+
+func TestServer_completeClientHelloGetsTheWholeGrace(t *testing.T) {
+	server := startServer(t, "https", Config{MaxConnections: 1, EvictionGrace: time.Hour})
+	plainServer := server
+	plainServer.clientTLS = nil
+	client := plainServer.connectClient("")
+	client.Conn = tls.Client(hookedReader{client.socket, sync.OnceFunc(func() {
+		server.waitForGrace()
+		server.visitConnections(func(c *connection) { require.Greater(t, time.Until(*c.graceDeadline.Load()), time.Minute) })
+		server.evictOnlyConnection()
+	})}, server.clientTLS)
+	client.reader.Reset(client.Conn)
+	fmt.Fprint(client, formatRequest("/", "push"))
+	require.Equal(t, evictionResponseText, client.readResponse())
 }

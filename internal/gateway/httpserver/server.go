@@ -64,6 +64,7 @@ type Config struct {
 	IsDirect func(*http.Request) bool
 	// EvictionGrace is the time that a connection has for its TLS handshake, and for the head of a request, even if it is
 	// replaced. It counts from the start of that wait, so a connection that has been idle for longer delays no new one.
+	// A connection whose first message is incomplete gets less: see getFirstGrace.
 	EvictionGrace time.Duration
 	// QueueTimeout, unless it is 0, makes a connection beyond MaxConnections wait until another one ends or has been
 	// idle for EvictionGrace. Once neither has happened for QueueTimeout, none waits.
@@ -140,8 +141,8 @@ func (s *Server) startConnection(l *listener, accepted *acceptResult, buffer []b
 		_, _, _ = syscall.RawSyscall(syscall.SYS_CLOSE, accepted.descriptor, 0, 0)
 		return
 	}
-	hasInput := len(socket.Peek(accepted.descriptor, buffer[:1])) > 0
-	c := newConnection(s, l.newClientSocket(accepted), hasInput)
+	firstGrace := s.getFirstGrace(socket.Peek(accepted.descriptor, buffer))
+	c := newConnection(s, l.newClientSocket(accepted), firstGrace)
 	c.wasAdmitted = wasAdmitted
 	// Close waits for the connection's goroutine, and the accept loop must not.
 	c.entry = s.limiter.AddWithEviction(func() { go c.abort() }, c.beginEviction)
