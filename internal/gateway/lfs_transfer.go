@@ -65,7 +65,7 @@ func (s *Server) downloadLFSObject(c *call) error {
 		return c.sendEmpty(http.StatusRequestedRangeNotSatisfiable, nil)
 	}
 	if end-start > admission.SmallResponseBytes {
-		limiter.FindSlot(c.writer).BeginTransfer(c.Target.Name)
+		limiter.FindSlot(c.writer).BeginUnpaidTransfer(c.Target.Name)
 		if err := c.Reservation.BeginTransfer(c.ctx, content.EstimateMemory()); err != nil {
 			return err
 		}

@@ -152,6 +152,13 @@ func (l *Limiter) RecordAdvertisement(name string, latency time.Duration, family
 	l.controller.reads.addSample(latency, now)
 }
 
+// RecordFamily reports the family of the repository name, for a request that no advertisement precedes.
+func (l *Limiter) RecordFamily(name string, family uint64) {
+	account := l.clients.lockAccount(scheduler.NewKey(name).Repository, time.Since(l.epoch))
+	defer account.mutex.Unlock()
+	account.family = family
+}
+
 // AdmitBody precedes a gateway's work on byteCount bytes of a request for the repository of key. Receiving and
 // relaying them takes half of the cost of a message, and is over when the owner could first delay the request.
 func (l *Limiter) AdmitBody(ctx context.Context, key scheduler.Key, byteCount int64) error {

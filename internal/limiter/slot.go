@@ -30,6 +30,8 @@ type Slot struct {
 	acquiredAt time.Time
 	// cost is that of the stream so far, and chargedCost the part that this slot has waited for.
 	cost, chargedCost time.Duration
+	// isUnpaid is set if no owner has charged EstimatePrepaidCost for the stream.
+	isUnpaid bool
 }
 
 func (l *Limiter) countStreamSlots() int64 { return max(l.cpuCount-1, 1) }
@@ -37,8 +39,23 @@ func (l *Limiter) countStreamSlots() int64 { return max(l.cpuCount-1, 1) }
 // BeginTransfer names the repository that the following calls of Acquire are charged to.
 func (s *Slot) BeginTransfer(name string) {
 	if s != nil {
-		s.key, s.cost, s.chargedCost = Get().addFamily(scheduler.NewKey(name)), 0, 0
+		s.key, s.cost, s.chargedCost, s.isUnpaid = Get().addFamily(scheduler.NewKey(name)), 0, 0, false
 	}
+}
+
+// BeginUnpaidTransfer is BeginTransfer for a stream that no owner has charged. All but its first quantum is elastic.
+func (s *Slot) BeginUnpaidTransfer(name string) {
+	if s.BeginTransfer(name); s != nil {
+		s.isUnpaid = true
+	}
+}
+
+// getExemptCost returns the cost of the beginning of the stream, for which Acquire does not wait.
+func (s *Slot) getExemptCost() time.Duration {
+	if s.isUnpaid {
+		return quantum
+	}
+	return maxAddedDelay
 }
 
 // Acquire precedes the work on each byteCount bytes. Only one goroutine at a time may call it on a Slot.
@@ -51,7 +68,7 @@ func (s *Slot) Acquire(byteCount int) {
 		return
 	}
 	s.Release()
-	unpaidCost := s.cost - s.chargedCost - maxAddedDelay
+	unpaidCost := s.cost - s.chargedCost - s.getExemptCost()
 	if unpaidCost > 0 {
 		// A response that has begun is not refused, and does not wait behind those of its family that have not.
 		_ = Get().WaitForCPU(context.Background(), scheduler.Key{Namespace: s.key.Namespace, Repository: getFamilyID(s.key) + 1}, unpaidCost)

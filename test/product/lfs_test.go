@@ -6,7 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +14,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/lfs"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/workspace"
 	"gitfleet/test/testcluster"
 )
@@ -379,4 +380,23 @@ func TestLFS_housekeepingRemovesAnAbandonedUploadAfterItsProtection(t *testing.T
 	response := f.sendRequest(f.AdminToken, "POST", "/v1/repos/team/app/commits", newOrphanRequest("main", "model", string(pointer.Encode())))
 	require.Equal(t, 409, response.StatusCode)
 	require.Contains(t, string(response.Body), "missing LFS object")
+}
+
+// No owner charges the beginning of a download, as it does that of a clone.
+func TestLFS_downloadBeyondItsFirstMegabyteIsElastic(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	f.Nodes[0].CreateRepository("team/base")
+	content := testcluster.GenerateBytes(1, 8<<20)
+	f.uploadLFSObject("team/base", content)
+	const metric, downloadCount = `gitfleet_elastic_cost_seconds_total{resource="cpu"}`, 20
+	initialCost := f.SumMetric(metric)
+	f.requireLFSObjects("team/base", slices.Repeat([][]byte{content}, downloadCount)...)
+	minCost := downloadCount * limiter.EstimateStreamCost(int64(len(content)/2))
+	testcluster.WaitUntil(t, func() error {
+		f.requireNoLFSObjects("team/base", []byte("absent")) // Only a request makes the limiter update the metric.
+		if cost := f.SumMetric(metric) - initialCost; cost < minCost.Seconds() {
+			return fmt.Errorf("the downloads were charged %.3f s: expected at least %v", cost, minCost)
+		}
+		return nil
+	})
 }

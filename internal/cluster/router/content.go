@@ -7,9 +7,11 @@ import (
 	"hash/maphash"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
@@ -44,6 +46,7 @@ func (r *Router) RequestContent(ctx context.Context, target shardapi.Target, req
 			}
 			if err == nil {
 				timeline.ReadStages(ctx, response.Header)
+				recordFamily(target.Name, response.Header)
 			}
 			return err
 		})
@@ -53,6 +56,13 @@ func (r *Router) RequestContent(ctx context.Context, target shardapi.Target, req
 		return send(ctx, requestURI)
 	}
 	return openResumingResponse(ctx, send, requestURI)
+}
+
+// recordFamily lets the forks of one repository share an account of this gateway's limiter, even if they get no Git request.
+func recordFamily(name string, header http.Header) {
+	if family, err := strconv.ParseUint(header.Get(shardapi.FamilyHeader), 10, 64); err == nil {
+		limiter.Get().RecordFamily(name, family)
+	}
 }
 
 // contentSender sends a content request to the owner of one repository.

@@ -1,13 +1,17 @@
 package router
 
 import (
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/scheduler"
 )
 
 func TestRequestContent_resumesOnlyUnchangedResponse(t *testing.T) {
@@ -46,4 +50,20 @@ func TestRequestContent_resumesOnlyUnchangedResponse(t *testing.T) {
 			require.Error(t, repeatedErr)
 		})
 	}
+}
+
+func TestRequestContent_givesTheLimiterTheFamily(t *testing.T) {
+	router, _ := startRouter(t)
+	sibling := scheduler.NewKey("a/sibling")
+	sibling.Family = rand.Uint64() | 1
+	router.network.HandleHTTP("POST "+shardapi.ContentPath, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(shardapi.FamilyHeader, fmt.Sprint(sibling.Family))
+	}))
+	name := fmt.Sprint("a/fork-", sibling.Family)
+	response, err := router.RequestContent(t.Context(), shardapi.Target{Name: name}, "/lfs-plan", nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.True(t, limiter.Get().IsInteractive(sibling))
+	require.NoError(t, limiter.Get().AdmitBody(t.Context(), scheduler.NewKey(name), 1<<20))
+	require.False(t, limiter.Get().IsInteractive(sibling), "the elastic work of one fork counts for its family")
 }

@@ -45,6 +45,9 @@ var GetTermReport = transport.NewMethod[TermReportCall, model.TermReport](105)
 // ContentPath is the internal HTTP path that takes an encoded ContentCall.
 const ContentPath = "/browse"
 
+// FamilyHeader is AdvertiseResponse.Family in a response to ContentPath, as a decimal number. An owner of release 06eae7c omits it.
+const FamilyHeader = "Gitfleet-Family"
+
 // Routable is a pointer to a request that belongs to one shard.
 type Routable[Request any] interface {
 	*Request

@@ -4,6 +4,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"strconv"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/shard/owner/kernel"
@@ -35,6 +36,7 @@ func (s *Service) serveContent(w http.ResponseWriter, request *http.Request) err
 	timeline.ReadStages(ctx, response.Header)
 	maps.Copy(w.Header(), response.Header)
 	ctx.WriteStages(w.Header())
+	w.Header().Set(shardapi.FamilyHeader, strconv.FormatUint(kernel.GetAccountKey(repository).Family, 10))
 	w.WriteHeader(response.StatusCode)
 	// The gateway reads at the worker's speed, whatever that of its client.
 	_, err = io.Copy(w, response.Body)
