@@ -1,4 +1,4 @@
-// Command bench measures gitfleet beside stock git. docs/benchmarks.md explains its use.
+// Command bench measures gitfleet beside stock git. docs/performance.md explains its use.
 package main
 
 import (

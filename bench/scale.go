@@ -11,7 +11,7 @@ import (
 	"gitfleet/bench/scenario"
 )
 
-// listScaleCommands returns the commands that docs/scale.md uses.
+// listScaleCommands returns the commands for clusters on separate machines.
 func listScaleCommands() []*cobra.Command {
 	controlPlane := scenario.ControlPlane{RepositoryCount: 50}
 	var recovery scenario.Recovery

@@ -1,4 +1,4 @@
-# A gitfleet cluster in the current namespace. docs/deployment.md has the steps.
+# A gitfleet cluster in the current namespace. docs/operations.md has the steps.
 # Edit the image, the storage class and the sizes.
 apiVersion: v1
 kind: Service

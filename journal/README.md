@@ -52,6 +52,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Forks with several refs](design/fork-refs.md)
 - [Updating a fork from its parent](design/fork-updates.md)
 - [Slow forks through proxies](design/forks-through-proxies.md)
+- [What each cluster version added to the stored formats](design/format-versions.md)
 - [Moves beside a full disk](design/full-disks.md)
 - [Garbage collection](design/garbage-collection.md)
 - [Git over HTTP](design/git-over-http.md)
@@ -111,6 +112,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The reconnection storm](design/reconnection-storm.md)
 - [Repositories with many refs, and other expensive requests](design/ref-runs.md)
 - [One table of references](design/reference-table.md)
+- [The replication protocol and its timeouts](design/replication-protocol.md)
 - [Repository databases](design/repository-database.md)
 - [Listing repositories](design/repository-list.md)
 - [The stages of a slow request](design/request-stages.md)
@@ -155,6 +157,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [`.ci/run` took 44 minutes](measurements/ci-duration.md)
 - [Review of the changes to the fault tests since 5c1499f](measurements/fault-test-review.md)
 - [Faults at load on nine machines](measurements/faults-on-machines.md)
+- [The figures before the final measurements of release 0.5](measurements/figures-before-0.5.md)
 - [The cost of the fleet scenario](measurements/fleet-scenario.md)
 - [Where the time goes in the main job at full size](measurements/full-size-main-job.md)
 - [Growing a default cluster from three machines](measurements/growth-on-machines.md)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs an evaluation batch: one fork for each task, one agent in each fork, and one patch and grade from each.
 
-docs/batches.md explains the steps. GITFLEET_URL lists the URLs of nodes, and GITFLEET_TOKEN is a namespace
+docs/evaluations.md explains the steps. GITFLEET_URL lists the URLs of nodes, and GITFLEET_TOKEN is a namespace
 write token that may read the baseline and its submodules.
 """
 

@@ -16,7 +16,7 @@ const (
 	minReserveBytes = 128 << 20
 )
 
-// memoryPlan divides the memory of a node. See docs/operations.md.
+// memoryPlan divides the memory of a node. See journal/design/worker-pool.md.
 type memoryPlan struct {
 	limitBytes, heapBytes int64
 	// reserveBytes is left for the page cache, socket buffers and what else is outside the heap.

@@ -66,3 +66,23 @@ parts are computed from the stored sizes and from the number of copies that each
 
 The quarters are now 833, 817, 812 and 809 MB. Sixteen files used to start a merge, whose result of 14 MB would have been merged again.
 Files below 1 MiB now wait like rows until they fill a sealed pack. Pinned packs of up to 256 KiB still stay in the database and are written three times.
+
+## The behavior in release 0.5
+
+### Storage
+
+| Data | Where | Written |
+|---|---|---|
+| Effects and catalog commands | `log/`: one Raft log for all shards | Before the acknowledgment |
+| Larger packs and their indexes | `blobs/`: files with a checksum for each 4 KiB | Before the acknowledgment |
+| Refs, events, and packs of up to 1 MiB (merged: 3 MiB) in rows of 64 KiB | `repos/`: one SQLite database for each repository | At a checkpoint |
+| Catalog | `catalog/`: one Pebble database | At a checkpoint |
+| Chunks of extents, derived packs, popular responses | `cache/`, bounded and disposable | On demand |
+
+A checkpoint also starts when one repository has 32 MiB in the log. A repository purged before its
+first checkpoint never reaches a file.
+
+A database file is SQLite's pages followed by a **journal** of new effects. At 256 KiB, a worker moves those into the tables.
+It does that in a copy of a database of up to 512 KiB, and renames the copy. To a larger file it appends the changed pages and
+a map of all pages, and it copies the file only when half of it is unused. Stored pages never change, so actors read them
+without locks. The `sqlite3` shell sees neither the journal nor appended pages, and must not write.

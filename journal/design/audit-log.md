@@ -61,3 +61,36 @@ Each follower received all 22,241 records. Reading them afterwards, in pages of 
 
 Not measured: the catalog after 72 hours at that rate, and a follower with thousands of shards. The size of a record is computed from its fields.
 At the main job's peak, 72 hours are 72 GB before compression and replication, spread over all shards.
+
+## The behavior in release 0.5
+
+### Operations with several steps
+
+| Operation | Records |
+|---|---|
+| Deleting a namespace, restoring a backup | One for each repository |
+| Garbage collection on request | One, if it removes objects |
+| Revoking a token | One, which covers its derived tokens. If the revocation of a namespace token gets 504, there is a record with the outcome `unknown`, and the `applied` one can follow only when you repeat the request |
+| `drain`, `remove`, `recreate-shard`, `force-recover`, restoring the revocations of a backup | `started` before it, and `applied`, `refused` or `unknown` after it, with the same `request_id`. If the serving node crashes, only the first exists |
+
+Cluster operations do not wait for a quorum to record them. While no shard has one, as before a forced recovery, the serving
+node holds their records in memory and stores them as soon as it can. Keep that node running until they appear.
+
+### Retention and limits
+
+- Records are kept for 72 hours. Nothing but age removes one, so no token can erase evidence by making more changes. Follow the log to keep records longer.
+- A record takes about 300 bytes before compression, on each of three replicas. Its `path` and `body` are truncated after 8 KiB each.
+- The records of a repository's own tokens may take its `max_bytes`, but at least 16 MiB and at most 1 GiB. Those of its forks in other shards share another
+  `--max-repository-bytes`, in the same range. Beyond that, these tokens cannot fork. Namespace tokens and the admin token, which can create any number of repositories, have no such limit.
+- Below 256 MiB of free disk, changing a setting, restoring and minting get 429, so that deletions keep working.
+- Reading asks every shard, like a listing, and gets 503 while one is unavailable. A page with records asks twice, and costs each shard a log entry every 30 seconds, so poll at most once a second.
+- Backups have no audit records. A [forced recovery](../../docs/recovery.md) loses the records of the changes that it loses, and `recreate-shard` loses those of its shard.
+- Records are stored from cluster version 5. Until an upgrade has finished, reading gets 503 and only the log lines below exist.
+
+### Log lines
+
+The node that serves a change also logs a line with the message `audit` and the level `info`, without a rate limit. The owner of a
+repository logs its expiry. A crash or a blocked log output can lose these lines.
+
+A line has the fields above, except `repo` and `repo_id`, and there is one for each request. Its `outcome` is `applied`,
+`replayed` for a repeated `Idempotency-Key`, or `unknown` after a 500 or a 504.

@@ -26,7 +26,7 @@ times as many. That replaced a merge with follow-up calls on both the gateway an
 ## Measurements
 
 One machine with a load average of 30 to 70, 300 repositories, pages of 100, two runs of each. Cells are the nodes' CPU time for
-one listing, in ms. [Scale](../../docs/scale.md) has the figures of separate machines.
+one listing, in ms. [Scale](../../docs/performance.md#large-clusters) has the figures of separate machines.
 
 | Nodes, shards | 679e562 | Tree, one call for each shard | Tree, one batch on each node |
 | --- | --- | --- | --- |

@@ -53,3 +53,23 @@ The next restricted fork resets the list, which bounds it.
 
 Flattening changes no pin. That avoids a protocol across shards, and costs disk: deleted ancestors
 stay until their last descendant is deleted.
+
+## The behavior in release 0.5
+
+### Storage
+
+A **layer** is the immutable set of packs and ref changes that one repository had stored itself at one version. A fork is a
+catalog record that lists its ancestors' layers. It **pins** its parent's version, which keeps that version on disk. A whole fork has no
+database until its first write. Four background tasks keep this storage small:
+
+- **Compaction** starts when a repository has 128 small packs, 2 MiB of inline packs or 32 MiB of packs in database rows and files below 1 MiB. It merges
+  packs into geometrically growing sizes of up to 32 MB, and moves those rows to a file. It cuts delta chains at depth 50, with at most half of the remaining quota.
+- **Flattening** starts when a repository with more than 16 ancestors is forked. It copies the newest inherited layers into that
+  repository, so that at most 12 remain. The fork waits for the copy. A garbage collection of that repository delays the copy: forks wait for it
+  during its first 3 seconds, and after that inherit all layers. If the copy would include a layer of 32 MiB or more, both counts start at
+  the newest such layer, which stays shared. It must be among the first 49, and those from the second up to it must have at most 4 MiB of refs and inline packs. If an ancestor is deleted, the copy leaves out the
+  hidden objects, and the unreachable ones whose retention has ended. A push also waits for a flattening if the inherited layers after the first have
+  over 16 MiB of ref changes. A flattening that would expand deltas by over 1 GiB beyond the quota is abandoned.
+- **Pruning** removes the versions that only deleted forks had pinned, at the next checkpoint.
+- **Garbage collection** removes [unreachable objects](../../docs/garbage-collection.md), and frees the disk space of
+  deleted ancestors.

@@ -34,3 +34,40 @@ million-object repository, and must not add a second write path. The timings are
   malformed tree.
 - Reformatted request bodies produced Go's layout string as the message for a bad time. It now names RFC 3339.
 - A screenshot of the status page showed 9 under-replicated shards out of 8, because one count included the system shard.
+
+## The behavior in release 0.5
+
+### Revisions
+
+`ref`, `base` and `head` are resolved in Git's order. Expressions such as `main~2` are not supported.
+
+1. A full object id.
+2. `HEAD` or `@`: the default branch, which is also the default value.
+3. `NAME`, `refs/NAME`, `refs/tags/NAME`, `refs/heads/NAME`, `refs/remotes/NAME`, `refs/remotes/NAME/HEAD`.
+4. Seven or more digits of the id of one commit or annotated tag.
+
+A read uses the first match and peels tags. A fork refuses a name with several matches; a full ref name has one.
+
+### Reading content
+
+| Endpoint | Equivalent | Notes |
+|---|---|---|
+| `refs` | `git for-each-ref` | `peeled` is an annotated tag's target |
+| `commits` | `git log REF`, or with `base` `git log BASE..REF` | No path filter |
+| `tree` | `git ls-tree --long` | With `recursive=true`, `git ls-tree -r`: `name` is the path from the directory. Modes are canonical: `100664` is `100644` |
+| `raw` | `git cat-file blob` | Any size, as `text/plain` or `application/octet-stream`. The `ETag` is the blob's id. It honors `If-None-Match`, `If-Range` and a `Range` of one interval |
+| `compare` | `git diff --raw --numstat --minimal BASE HEAD` | Also reports `merge_base`: of several, one with the newest commit time. A change of type is `modified`. A rename is a `deleted` file with `renamed_to` and an `added` one with `renamed_from` |
+| `diff` | `git diff --binary --full-index BASE HEAD` | `git apply` accepts it. It is empty if nothing differs |
+| `search` | `git grep -I -n` | `q` is plain text, or with `regex=true` an RE2 expression. `ignore_case=true` ignores case. With either, `q` must be UTF-8. The carriage return of a CRLF line is searched, but is not in `text` |
+| `archive` | `git archive --format=tar.gz` | `prefix=package/` adds a top-level directory, which npm and Nix need. A prefix cannot start with `/` or contain `..` or `.git`. No commit header. Modes are 644 and 755. Ignores `.gitattributes`. An archive of 2 to 512 MiB of files is built once for all forks, unless it has `lfs=true` |
+
+- In a fork, `base` defaults to the **fork point**: the commit at which its default branch started. If that branch was not inherited, the first
+  inherited one among the next 15 values of `default_branch` before a write counts. Only a
+  [prune](../../docs/garbage-collection.md#erasing-a-secret) that removes that commit moves it.
+- `compare` and `diff` take a `path`, which selects one file or directory without wildcards. With `merge_base=true` they start at the merge base,
+  like `git diff BASE...HEAD`, and so omit what an agent merged from `base`.
+- `tree` and the endpoints after it also take a revision that names a tree, and `raw` a blob.
+- Cursors keep the first page's commits, so paging is consistent while branches move.
+- Commits are converted from their `encoding` header. Other invalid UTF-8 appears as U+FFFD; such a ref or path also
+  has a field whose name ends with `_base64`, such as `path_base64`. Percent-encode those bytes in a query.
+- Years are clamped to 1970 through 9999, and a time zone of 24 hours or more appears as UTC.

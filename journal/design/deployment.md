@@ -68,3 +68,45 @@ push. That costs a push up to two more handshakes with nginx. Its cost was not m
 kubeconform downloads its schemas, which an offline test cannot do. The test instead decodes the manifest strictly into the Go types from
 which the schemas are generated, in a module of its own. That finds unknown fields and wrong types, but not a missing required field or
 an invalid enumeration value. The test also compares selectors and port names, and has the program parse the container's flags.
+
+## The behavior in release 0.5
+
+| File | Tested | Not tested |
+|---|---|---|
+| `gitfleet.service` | `systemd-analyze verify`. A node with the unit's privileges, mounts and cgroup under cgroup v1 | A running systemd, and a real cgroup v2 |
+| `Dockerfile` | Its user id, a read-only `/tmp`, a memory limit, and gVisor, all without the image | Building and running the image |
+| `kubernetes.yaml` | Strict decoding into the API types of Kubernetes 1.37, and the node's flags. In one recorded run, kube-apiserver 1.34.3 accepted `kubectl apply` without a warning under the `restricted` pod security standard | Running pods |
+| `haproxy.cfg`, `nginx.conf` | A rolling restart without a client error, with haproxy 2.6 and nginx 1.22 | Other versions |
+| `alerts.yml` | `promtool check rules`, and that a node exports each metric | Firing in a running Prometheus |
+
+### systemd
+
+Follow [Creating a cluster](../../docs/operations.md#creating-a-cluster). The unit can listen on port 443. To use another data directory, create
+it with `install -d -m 0700 -o gitfleet /srv/gitfleet` and set `GITFLEET_DATA_DIR` and the unit's `RequiresMountsFor`. It must be outside `/home`, `/usr`, `/etc`, `/tmp`
+and `/var/tmp`, which the unit hides or makes read-only.
+
+Under cgroup v2 the node must be the only process in a cgroup with a delegated memory controller, and it moves into the child
+`gitfleet-node`. Under cgroup v1 it needs to own the directory of its memory cgroup. The unit arranges both.
+
+### Load balancers
+
+Any node serves any request, so a load balancer needs no affinity. One that forwards TCP needs only the health check `/readyz`.
+`deploy/haproxy.cfg` and `deploy/nginx.conf` terminate TLS, and their first lines say how to install them. Prefer haproxy:
+
+| | haproxy | nginx |
+|---|---|---|
+| Restarting a node | It notices by itself, within `--shutdown-delay` | Append `down` to the node's line and reload first |
+| A faulty node | Gets no requests | Still gets requests, and answers 503 |
+| [Old nodes return](../../docs/recovery.md#banned-disks) after `force-recover` | They get no requests. It learns the recovery id by itself, and needs it in its file only for a restart | Once you have entered the recovery id, they refuse every request, and nginx avoids them. A write can fail, so also append `down` to their lines |
+| A node dies during a request | The request fails | A `GET` is repeated on another node. A write fails |
+| A node refuses the connection | Another node gets the request | The same. A `PUT` or `DELETE` is tried on up to four nodes |
+
+Configure any other HTTP proxy as those files do. [The API's page](../../docs/operations.md#load-balancers) explains forwarding headers and resent pushes.
+
+- Stream bodies of any size in both directions, and allow a pause of 15 minutes within one. Set no limit on a whole request:
+  Traefik's `respondingTimeouts.readTimeout` ends a push after 60 s unless it is 0.
+- Never repeat a `POST`, `PUT`, `PATCH` or `DELETE` that has been sent. Even with an `Idempotency-Key`, the refusal of a copy would hide an applied write.
+- After a `force-recover`, send its id in `X-Gitfleet-Recovery-Id`, with health checks too.
+- Close idle connections to nodes sooner than `--idle-timeout`.
+- Speak HTTP/1.1 to the nodes. HTTP/1.0 works only if the proxy treats a connection reset as an error, as nginx does, because that
+  is how a node marks an incomplete response.

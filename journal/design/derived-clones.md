@@ -113,3 +113,22 @@ The first clone after `prewarm` still copies the pack to its gateway and hashes 
 `prewarm` is a fetch whose plan the owner drops. It keeps nothing longer than a clone does, because a derived pack has object contents, which must leave the
 caches within minutes of a garbage collection. A fork with `commit` starts the same fetch. Its client may want a blobless clone or none, so a gateway runs
 only one of those at a time. That start saves waiting and no CPU, and its gain was not measured.
+
+## The behavior in release 0.5
+
+### Bursts of forks
+
+When thousands of forks of one baseline are created and cloned at once, they share almost all of the work.
+
+- Concurrent forks of one parent pin it with one log entry.
+- One node sends each layer to the others, whole the first time and later as differences.
+- On more than five nodes, the chunks of the baseline's packs are spread over the caches of 16 nodes.
+- One node builds the inherited part of a clone or `--unshallow`, the **derived pack**, for the whole cluster. Depth-1 clones of nearby
+  commits share that work and most of their cached bytes.
+- From its 16th request, the kernel sends a response from one file.
+
+The first depth-1 clone at a commit waits for its derived pack. A fork with `commit` starts that work, unless its node is doing so for another fork.
+Before a batch at many commits, run `gitfleet repo prewarm NAME COMMIT...`, or send their full ids as `commits` to `POST REPO/prewarm`. It derives the
+packs in the order of the history, which costs less, and returns when all exist. Start the batch at once, because a pack expires after 3 minutes without use.
+
+A clone that loses its derived pack continues at the same byte. It fails if a tag update, compaction or collection has changed those bytes, and the version that it began with is no longer stored.

@@ -57,3 +57,21 @@ repaired between two checks. The worker therefore also compares the file's modif
 The scrub uses `O_DIRECT`. A buffered read would check the page cache instead of the device, and would
 evict pages that requests need. For the same reason it replaces a bad chunk without reading it again.
 Its order is random, so it needs no stored cursor.
+
+## The behavior in release 0.5
+
+### Damaged files
+
+A damaged database or 512 KiB chunk is replaced from another replica while the read waits (`gitfleet_blob_damaged_chunks_total`).
+A database or pack that the file system refuses to remove, as with a damaged inode, is set aside under `repos/tmp` or `blobs/quarantine` and logged as an error.
+Its bytes stay on that disk, even after a purge, until you run `fsck` and restart the node.
+If the inode of a directory in `blobs` or `repos` is damaged, restart the node. It moves that directory under `damaged` and copies the files again. Remove `damaged` after `fsck`.
+
+| Data | Verified |
+|---|---|
+| Packs | On every read and transfer. A file contains its id, which is compared with its name when it is opened. A file that a repair has copied is compared with a verified one, and one of an earlier release with its index. A replica compares each file's size with the catalog at start and every 5 minutes |
+| Shared clone responses | Each time before a part is sent |
+| Pack indexes | Whole when a worker opens one. Each page that a request has read is verified again before the response is sent |
+| Temporary files | Before a result that depends on one is stored or sent. The node repeats the request, and answers 503 if the disk keeps failing. A rewritten pack's rebuilt objects are also compared with their ids |
+| Databases | One every 1.2 s on each node and at most one a minute in each shard, from a random start, and before each update of their tables. A replica copies missing ones at start and every hour |
+| All extents | By a scrub at 4 MiB/s, a minute after start and 6 hours after each pass (`gitfleet_blob_scrubbed_bytes_total`) |

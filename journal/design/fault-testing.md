@@ -105,3 +105,75 @@ power losses did drop data. [test-results.md](../measurements/test-results.md#se
 
 Torn blocks and lost directory entries in a power loss, sustained overload,
 SHA-256 repositories, `PATCH`, `force-recover`, and corruption while a node is running.
+
+## The behavior in release 0.5
+
+### The fault harness
+
+`test/faults` runs five nodes under an open-loop workload of every kind of request, injects faults, and checks the record of all
+requests and responses. A seed fixes the order of faults and actions, but not their timing. Three of the clients run the installed git.
+One fetches and pushes. Another loses the report of each push while a second client rewinds, deletes or recreates the ref. The third lands
+commits, often twice, with a revert or a change of the setting `landing` in between, on a branch into which forks are merged and from which another fork updates.
+Further clients race first pushes in both object formats, and check the default branch and the format that each repository adopts.
+
+```sh
+go test ./test/faults -v -timeout 1h -run Promises -seed 11 -faults 55 -rate 250   # also -kinds, -nodes, -proxies, -repositories, -grace-period, -artifacts
+go test ./test/faults -v -timeout 1h -run Planted -planted -rate 250               # must catch each patch in testdata
+GITFLEET_TOKEN=... go run ./test/faults/faultload --urls URL,URL --duration 5m     # any cluster; also --restore-window. --history rechecks a file
+```
+
+| Faults | `-kinds` |
+|---|---|
+| Processes | `kill-owner`, `kill-all`, `kill-repeatedly`, `kill-during-repair`, `kill-workers`, `worker-oom`, `hung-workers`, `no-workers`, `interrupt-huge-push`, `pause-owner`, `slow-node`, `restart`, `maintenance`, `replace-node` |
+| Network | `isolate-owner`, `cut-off`, `deposed-owner`, `split`, `one-way`, `one-link`, `lost-response`, `random-links`, `link-down`, `flapping-link`, `blocked-dials`, `blocked-port` |
+| Disks | `empty-disk`, `old-disk`, `torn-snapshot`, `return-with-bases`, `unverified-voter`, `slow-disk`, `failed-sync`, `full-disk`, `hung-disk`, `failing-directory`, `low-disk-space`, and `corrupt-` `databases`, `blobs`, `cache`, `log`, `catalog` or `placement` |
+| Overlapping | `stop-after-loss`, `kill-after-loss`, `remove-after-loss`, `two-links`, `link-and-restart`, `loss-after-return`, `loss-after-hang`, `remove-after-return`, `remove-running`, `stale-voter`, `sole-pack-holder`, `combined` |
+| Correlated | `all-dials-fail`, `all-dials-slow`, `all-disks-stall`, `pause-all`, `restart-half`. They take `-correlated-duration` and `-recovery-timeout` |
+| Clocks | `clock-behind`, `clock-ahead`, `clock-and-failover`. They step the clock of one node by 2 or 800 days, inside its processes, and need amd64 |
+| Other | `overload`, `force-recover` |
+
+`slow-disk`, `failed-sync` and `all-disks-stall` need `strace`, `hung-disk` root and `worker-oom` a cgroup;
+otherwise the log says `NOT INJECTED`, and the test fails if the variable `CI` is set. Power loss needs separate machines. Instead, the tests of each package that stores data
+trace its syncs of files and directories with `strace`, through `storage/durable/durabletest`. They need permission to use `ptrace`.
+
+| Check | Rule |
+|---|---|
+| Linearizability | Porcupine finds one order for each name's writes, reads, expiries and fork snapshots |
+| Single winner | No two acknowledged updates replace the same value |
+| Never applied | No commit of a refused push is visible |
+| At most once | A push whose report is lost takes effect once or never, and git calls it rejected or refused only if it never does |
+| Fork isolation | Of relatives' commits, only inherited ones are found by id |
+| Content | Packs have exactly the required objects, and survivors pass `git fsck --full --strict` |
+| Liveness | During a lasting fault, every repository accepts a push through every ready node within a minute |
+| No failure | During a partial failure, healthy nodes fail no request, except with 429 or for a [repeated ref update](../../docs/guarantees.md#not-promised) |
+| Landing | An acknowledged landing is readable through any node and is on the branch once, with its file unless it was reverted. A refused one is absent |
+| Restore | A restore within the window succeeds, and brings back the refs |
+| Collection | After `--prune now`, an unreachable commit is readable only in earlier forks. Deleting everything frees the disks |
+| Deadlines | After a clock step, a keyed commit is replayed, a dropped commit is readable, the feed is whole, and every node judges tokens rightly |
+| Idempotency, revocation, event feed | As promised |
+
+The harness does not check P9, merge conflicts, the daily collection, and [some smaller promises](../../journal/measurements/test-results.md#promises-that-no-recorded-history-checks).
+
+### The simulation
+
+`internal/cluster/simulation` runs the production replication core, catalog and planner on virtual time, with three to six nodes.
+Network, disks, clients and the sequencing of requests are models. Git, extents and the placement map's replication are absent.
+A seed determines 20 s of message, clock, crash and disk faults. Further histories step one wall clock by days or years.
+Planted bugs verify its checks of P1 to P8, P10 and deadlines.
+
+```sh
+go test ./internal/cluster/simulation -run keepsPromises -timeout 0 -histories 100000
+go test ./internal/cluster/simulation -run keepsPromises -v -seed 42 -histories 1 -print-events
+go test ./test/faults -run BySimulation -planted
+```
+
+### Results
+
+| Commit | Run | Faults | Size |
+|---|---|---|---|
+| baddac7 | The harness, with `-seed 4101 -faults 59 -rate 250` | 59 | 554,137 operations |
+| 67738af, 10c682f, 5584b0a | `faultload` on five separate 2-core virtual machines, before 5c1499f | 27 power losses of all machines, 9 of two and 14 of one; emptied and slow disks, partitions and pauses | 677,065 operations |
+
+Both passed the checks above. So did runs of earlier releases, which nevertheless lost acknowledged writes in races that the workload does not
+exercise. The operations include the refusals of `overload`. Those power losses drop unsynced file data, but tear no 4 KiB block, and rarely lose a
+directory entry. The journal has [every run](../../journal/measurements/test-results.md), also the failed ones, and [known issues](../../docs/known-issues.md) the bugs that remain.

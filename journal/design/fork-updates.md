@@ -37,3 +37,47 @@ refs instead would fail in the usual case, where the parent has moved to commits
 
 A whole fork is created without an actor, so nothing knows its commit ids then. Deriving the fork point from the lineage fails after flattening,
 an update or a collection. Until the first write it is simply the default branch, and the first effect records it.
+
+## The behavior in release 0.5
+
+### Merging through the API
+
+```sh
+api repos/team/baseline/merges -d '{"source_repo": "team/agent-1", "source_ref": "main", "strategy": "squash"}'
+gitfleet repo merge team/baseline main --from team/agent-1 --strategy squash
+```
+
+| Field | Meaning |
+|---|---|
+| `source_ref` | The branch, tag or commit to merge. It must have only one meaning |
+| `source_repo` | Its repository, by default the same one. The token must be able to read it, for example through [`read_repos`](../../docs/tokens.md) |
+| `branch` | The branch to update, by default the default branch |
+| `expected_tip` | Optional. The merge gets 409 `conflict` unless the branch is at this commit |
+| `message`, `author` | Optional, for `merge` and `squash`. By default the message names the source, and the author is that of the source commit |
+
+| `strategy` | Result |
+|---|---|
+| `fast_forward` | The branch moves to the source. If it has commits that the source lacks, the answer is 409 `conflict` |
+| `merge` | A merge commit, as with `git merge --no-ff` |
+| `squash` | One commit with the merged tree, as with `git merge --squash` |
+| `rebase` | A fast-forward, or else a replay of the source's commits, none of which may be a merge |
+
+The setting `landing` affects neither these strategies nor a [REST commit](../../docs/api.md) with `land`, which always adds one commit to the tip.
+
+The answer is 201 with the branch's new tip in `id` and its former one in `previous_id`. They are equal if there was nothing to merge.
+`fast_forward` and `rebase` create a branch that does not exist. A conflict gets 409 `merge_conflict`, whose error has the `paths` and the `current_tip`.
+
+A merge from another repository copies only the objects that the source commit reaches and the target lacks, so you can delete the source
+afterwards. A `squash`, and a `rebase` that does not fast-forward, store only the files and directories of the new commits. The source's
+commits do not become readable in the target, and after a `squash` neither do the files that only their history has.
+
+A fork that merges more than 64 KiB or 32 commits **from its parent** copies nothing: it shares the parent's new
+layers, of which only the history of the source commit becomes readable. It copies after all in these cases:
+
+- The source is not the direct parent, but for example its parent. Update a chain of forks from the oldest to the newest.
+- The strategy is `squash`, or `rebase` without a fast-forward. Use `merge` to update many forks that have commits of their own.
+- The fork is [restricted](../../docs/repositories.md#hiding-later-history) to, or last shared, a commit from which the source does not descend.
+- `source_ref` is the id of a commit that is not on the parent's default branch.
+- The fork has already pinned 64 later versions of its parent, or would have so many layers that it needs a flattening. It keeps those versions until it is deleted.
+
+Pulling from the parent and pushing to the fork with git always stores a copy. So merge through the API, and then pull from the fork.

@@ -76,5 +76,5 @@ One run each. The first two ran on a quiet 32-core machine, with the servers on 
 The cause of the miss is not known. The host withheld 16 vCPU seconds, and the generator ran the downloads and the sessions in one process.
 A gateway also learns a repository's family only from an advertisement, so the 1,000 forks had 1,000 accounts in the limiter instead of one.
 
-The run with 1 GiB is in [Performance](../../docs/performance.md#git-lfs). One with 20 GiB did not finish within its timeout of 95 s. The largest object
+The run with 1 GiB is in [Performance](../../docs/performance.md#feeds-lfs-and-backups). One with 20 GiB did not finish within its timeout of 95 s. The largest object
 that git-lfs has uploaded so far has 600 MiB.

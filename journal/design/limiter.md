@@ -85,3 +85,68 @@ This was the state of the first version. [The tail of the mixed scenario](../mea
 - **Some work is not charged:** accepting connections, handshakes, reading and parsing bodies at a gateway, filling chunk caches, and followers' checkpoints.
 - **`fork-chains` is only cheap requests for ever new repositories.** Its profile looks like that of the main job, and nothing is charged.
 - **In a run in which the host withheld CPU time, the floor was too much** for the mixed scenario, or the sessions alone were: they queued for 4 s and were refused.
+
+## The behavior in release 0.5
+
+### What waits
+
+The limiter charges work its CPU time: what the worker measured, plus a fixed amount for each request and each byte. It never
+charges the time that a request waited. Work of up to 1 ms is **cheap**. Each cheap request earns 1 ms of credit for its repository
+and for its **family**, which is a repository together with all its forks. Costlier work uses that credit up. An ordinary agent
+session earns far more than its clone costs, so its pushes and fetches do not wait. A family's clones are spaced out even while it has credit.
+
+The following work is **elastic**, which means that it may have to wait.
+
+| Work | When it waits |
+|---|---|
+| Clones, pushes above about 35 KB, large ref lists, archives and other costly calls | When the repository and its family have no credit left. If the cost is known only afterwards, the repository's next request waits. After a call in an exclusive worker, only the family's next costly work does |
+| Receiving a request body of more than 100 KB | When the family has no credit left on the node that the client is connected to |
+| Listings of repositories | When their `limit` plus twice the number of shards exceeds 90. They are charged to their token. An occasional one does not wait |
+| Opening a [feed](../../docs/feeds.md), and forking a repository that has three or more ancestors | Always |
+| Events of feeds | After a batch of more than 35 KB, or when a namespace's feeds take a tenth of one CPU on one node. They are delayed, and none is dropped |
+| The part of a pack beyond its first 10 MB | Always |
+| Writing a large push or a repaired copy to disk | Always |
+| Filling a node's cache from other nodes | When the request reads more than 4 MiB of packs or of an index. The first use of a large repository through a busy node can therefore take seconds |
+| Cheap requests for one repository | Above about 330 a second for each CPU of its owner. The excess gets an eighth of a family's part |
+| Forks of one parent, and the creations and new tokens of one caller | Above about 110 a second on one node |
+| All requests of a family that has just become active | When it has most of a node's running pushes, and until the node keeps up with it |
+| Requests of a client that loops | When the repository has had less than 3 ms without a request for each request on that node. A REST read counts as 3 requests, a commit as 6 and a merge as 16 |
+| The first requests for many repositories at once | When a node sees more new names than twice its usual rate plus 80 a second for each CPU. The usual rate adapts within 2 s |
+
+Namespaces get equal parts of the capacity for elastic work, the families of a namespace equal parts of that, and so do the repositories of a family. All repositories
+whose clients loop count as one family. A small job passes a large one. **Put tenants in separate namespaces,** so that a tenant with many repositories gets only one part.
+
+The node sets this capacity 20 times a second. It lowers it while small requests of other families take more than 1.5 times
+as long as they do without elastic work, or 10 ms longer. It never goes below 2.5% of `--cpus`, and with fewer than eight small
+requests a second there is no limit.
+
+A call that outlasts the credit of its repository and of its family is repeated in an exclusive worker.
+Those run costly calls and large checkpoints at nice 10. Beside small requests they run at idle priority, which shortens the delay
+that they cause. That needs `LimitNICE=+10`, which `deploy/gitfleet.service` sets, or the capability `CAP_SYS_NICE`.
+
+### What is refused
+
+A refusal for overload is a 429, and means that nothing was applied. [Other statuses](../../docs/api.md#errors-and-retries) report faults. Git does not retry by itself, so the node prefers to queue.
+
+| Situation | What happens |
+|---|---|
+| A family's elastic work would wait for more than 2 minutes, or a call for more than 4 minutes for an exclusive worker | The request is refused when it arrives. Once it is in either queue, it has no timeout |
+| One repository gets more small requests than the spare capacity serves | After 3 s, a request is refused on arrival if that repository's backlog exceeds 10 s at the gateway or 4 s at the owner. It waits for at most 20 s at the gateway, including the wait for a slot, and 8 s at the owner |
+| Small requests have had a backlog on a node for 2 s, or 1,024 are ahead of a new one | The node refuses new operations, first those of the namespace and repository with the most waiting. Operations that have started finish |
+| The same, with client TLS | Each refusal costs a handshake, about a third of an operation, so less of the CPU time is left for admitted work |
+| An owner has had running pushes to 64 repositories for each CPU for 2 s | It refuses new Git commands of the namespaces that have at least an equal part of them |
+
+### Slow clients and memory
+
+A slow client, an idle connection or a repository that needs much memory cannot fail or stall the requests of another repository.
+
+A request holds one of the node's slots only between the end of its body and the start of its response. Before and after that, its
+bytes are in a small pool or in a temporary file on the node that the client is connected to. The owner starts on an arriving
+pack only while the client sends 4 MiB/s or more.
+
+If the node has no room for an archive, diff or file, its reader gives up the worker after falling 10 s behind 4 MiB/s. The download
+continues at the same byte once a worker has computed the preceding bytes again. Four times that duration is then tolerated, if it exceeds 10 s.
+It fails if its repository, commit or token has been removed meanwhile.
+
+A call that needs more memory or work than [a shared worker allows](../../docs/limits.md#workers) is repeated in an exclusive worker. If it
+holds the last of those for 2 s while a short call waits, it is stopped and repeated later.

@@ -79,7 +79,7 @@ These counts follow from the intervals. With 8,192 shards, few pushes share a sh
 
 ### What stands in the way
 
-On a quiet machine the feed [meets its target](../../docs/performance.md#large-namespaces). The following runs show it under overload.
+On a quiet machine the feed [meets its target](../measurements/figures-before-0.5.md#large-namespaces). The following runs show it under overload.
 Three nodes and the benchmark shared four cores of a machine with a load average of 25 to 130, so these single runs bound nothing but the CPU time.
 
 | Offered events/s, readers | Delivered | Lag in s: p50, p99 | Server µs for an event |
@@ -95,3 +95,28 @@ No run had a repeated or reordered event. At 50 µs, the feed's shard and gatewa
 
 A quiet machine must show whether the rate is reached. The limiter is the first suspect on a busy one: it charges a gateway about 9 µs for each event as elastic work,
 which may get only 2.5% of that node's CPUs. Partitions on several gateways divide that.
+
+## The behavior in release 0.5
+
+### Cursors
+
+Without a cursor, a stream has every push that starts after its `ready` event. To continue without a gap or a repetition, reconnect
+to any node with the last cursor that you received, as the parameter `cursor` or the header `Last-Event-ID`. This also holds across failovers.
+
+A cursor whose events are no longer [retained](../../docs/limits.md#storage) gets 400, and one that a [forced recovery](../../docs/recovery.md#force-recover)
+or a recreation may have invalidated gets 409. A namespace's cursor survives a recovery or forced removal that
+dropped no event of its shard's feeds. Checking that needs every shard, and gives 503 while one is leaderless.
+Then open a stream without a cursor, and read the present refs. Otherwise a namespace's cursor
+stays valid for as long as every later event is retained.
+
+### The feed of a repository
+
+With `cursor=0` it starts at the repository's creation, or gets 400 if the first events are no longer retained. The refs that a fork inherits have no event, so to mirror the refs, list
+them and follow the feed from the first page's `event_cursor`. The event is available when the push is acknowledged.
+
+When a repository is deleted or expires, an open stream gets the remaining events before its `failure` with the code `not_found`. A purge,
+or a `DELETE` without a restore window, first waits up to 3 seconds for the open streams. Until an hour after the last push, a stream that is still behind then
+gets its events from the feed of the namespace, where a large one is `truncated`. If that feed no longer has them, the code of the `failure` is `invalid`.
+No stream can be opened or resumed on a deleted repository. The feed of its namespace keeps the events.
+
+In a fork with `ref` or `commit` that release 5c1499f or an earlier one created, the first event lists the inherited refs, without `token_id`.

@@ -118,3 +118,74 @@ Five nodes under load on four cores of a busy machine, two runs each, with fault
 
 A cut-off node was unready after 4.5 s. The first test of its status failed, because it repeated `dead` from its cached map for a node
 that had returned. The map's liveness now counts only while a placement leader is observed.
+
+## The behavior in release 0.5
+
+### Hung workers
+
+A worker that answers no ping is killed after 0.5 s if stopped, 2 s if blocked, or a minute if runnable
+(`gitfleet_worker_hangs_total`). Its calls are repeated in a replacement. A new worker that has not reached `exec` after 2 s is killed too.
+
+### Faulty nodes
+
+A node probes its disk every 0.6 s and watches the replacement of its workers. At its start, and after a dial between it and a connected
+node fails, it also tests new connections in both directions. That detects a firewall or a wrong `--advertise`, unless the node is too busy to start its handshakes. The node and its workers also time their reads of databases, and their
+writes and syncs of files, whose first 17 s do not count. A wait for any of these is a **stall** (`gitfleet_node_stall_seconds`).
+
+The node is **faulty** (`gitfleet_node_faulty`) once a stall lasts 2.4 s, and four times as long as those of most nodes that share a
+shard with it. It recovers when the stall ends, or 5 s later if the fault followed another within 5 s. Meanwhile:
+
+- `/readyz`, Git, REST and calls from peers get 503. Running requests lose their connection after 1 s.
+  `/healthz`, `/metrics` and `/v1/cluster` answer.
+- Its replicas stop leading and voting, and are rebuilt elsewhere after `--grace-period`.
+
+A node that has recovered keeps its remaining replicas, but receives new ones only if no other node can. That lasts for
+`--grace-period`, doubled at each repeat up to an hour, so a disk that keeps stalling does not keep causing moves.
+
+A node that has lost a running peer, and cannot dial the voters that hear it, transfers its leaderships after about 6 s, even if it is not faulty.
+
+A read of immutable data from a node that has stalled for 0.6 s also goes to the next source (`gitfleet_hedged_reads_total`).
+
+### Directories that refuse writes
+
+After an error such as `EIO` or `EROFS`, a node keeps repeating a write in that directory. While that fails, it transfers its leaderships, and the log names the directory.
+The request that met the error first can get 503.
+
+After 10 s the placement leader **evicts** the node: it is faulty until the directory works again, so its replicas are rebuilt. One node is evicted at a time, and only if
+three others can hold replicas and each of its shards has two other healthy ones. Otherwise it keeps its votes and its clients, and its shards lack a third copy of new data.
+
+### Slow nodes
+
+Under load, each node measures how long messages wait at it (`gitfleet_node_queue_delay_seconds`). If that exceeds 3 ms plus three times the
+median of its peers for 2.4 s, it transfers leaderships to replicas with spare capacity (`gitfleet_node_leader_share`). It keeps its votes,
+and any shard that has half as many requests as a whole peer, because that would only slow the next node. It gives up shard 0 once its share is below a half.
+
+Once the delay has fallen, the leaderships return within 30 s. If that makes the node slow again, the wait before the next return doubles, up to 5 minutes.
+
+A [proxy](../../docs/proxy.md) follows the leaderships. If the node is still slow without them and refuses clients, `/readyz` gets 503 for 10 s,
+doubled at each repeat up to 77 s, while it goes on serving. That ends early if its peers become as slow, or if more than a third of the nodes that share its shards are slow or down.
+
+### Faults that many nodes share
+
+A node leaves service only if others can take over. If every disk stalls, or every new connection fails as in a DNS outage, no node
+becomes faulty and established connections stay open. Requests that need the failed resource wait or fail, and the others succeed.
+Large pushes, REST content requests and clones of uncached data may need a new connection. The cluster recovers by itself when the fault ends.
+
+A node that reaches no other node becomes unready after about 5 s. Its status lists the others as `unknown`.
+
+### Blocked log output
+
+While standard error is blocked, a node keeps serving and queues its log lines. Beyond 8 MiB it drops lines (`gitfleet_log_dropped_lines_total`).
+A stopping node closes its files and ports, and then waits until its queued lines are written. The audit log does not depend on these lines.
+
+If standard error is a file on a full disk, the node queues and drops lines likewise, but exits without waiting.
+The file can then have one incomplete line, which the node terminates at its start if it may read the file.
+
+### Failed links
+
+A connection that is silent for 1.2 s is closed, or 2.2 s if its peer was recently slow. That of a transfer is also closed after 9 s in which its bytes do not arrive, even if a proxy acknowledges them.
+If the next dial fails, a third node that still reaches the peer **relays** the bytes, with TLS still
+end to end. Traffic returns to the direct link within about 10 s of its repair. `gitfleet_transport_relayed_peers` shows
+the ends, and `gitfleet_transport_tunnels` the relay. Calls to seeds are not relayed.
+
+A REST content response that loses its link, owner or worker resumes up to twice, unless its bytes have changed.

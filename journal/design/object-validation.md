@@ -72,3 +72,46 @@ A tree's bound is the larger of its delta base's bound, if the two share a subtr
 subtree. It fits in a field of the index record that only commits used, so the format keeps its version. A tree is read only
 if its bound exceeds the limit or depends on itself, as when a directory is a delta on its own parent. The verdict is therefore
 exact. A tree in an older index is measured; see [old-index-depth.md](../bugs/old-index-depth.md).
+
+## The behavior in release 0.5
+
+### Refused unless admitted
+
+| Object | Checks |
+|---|---|
+| Tree | `duplicateEntries`, `treeNotSorted`, `hasDot`, `hasDotdot`, `hasDotgit`, `fullPathname`, `largePathname`, `badFilemode` (unknown file type), `nullSha1` (submodule) |
+| Commit | `missingAuthor` and `missingCommitter` (misplaced header), `multipleAuthors`, `nulInCommit` |
+| `.gitmodules` | `gitmodulesSymlink`, `gitmodulesBlob`, `gitmodulesName`, `gitmodulesUrl`, `gitmodulesPath`, `gitmodulesUpdate`, `gitmodulesLarge`, `gitmodulesParse` (byte 0x00 or 0xff) |
+| `.gitattributes` | `gitattributesBlob`, `gitattributesLarge`, `gitattributesLineLength` |
+
+`.git` and those two names count in any directory, in any case, and under their NTFS and HFS+ aliases.
+
+### Always refused
+
+| Fault | Checks |
+|---|---|
+| A malformed tree | `badTree`, `emptyName` |
+| A missing or invalid commit header | `missingTree`, `badTreeSha1`, `badParentSha1`, `missingAuthor`, `missingCommitter` |
+| The same in a tag, or a tag below 64 bytes (SHA-256: 88) | `missingObject`, `badObjectSha1`, `missingTypeEntry`, `missingType`, `badType`, `missingTagEntry`, `missingTag` |
+| A malformed header | `nulInHeader`, `unterminatedHeader`, `badGpgsig`, `badHeaderContinuation` |
+| A link to an absent or mistyped object, except a submodule's commit | `nullSha1`, `gitmodulesMissing`, `gitattributesMissing` |
+| Too many nested directories | `core.maxTreeDepth` |
+| An unknown type, a delta below 4 bytes, one object twice in a pack, or a SHA-1 collision attack | `unknownType` |
+
+### Accepted
+
+| Irregularity | Checks |
+|---|---|
+| Any author, committer or tagger value, unlike Git | `badDate`, `badDateOverflow`, `badEmail`, `badName`, `badTimezone`, `missingEmail`, `missingNameBeforeEmail`, `missingSpaceBeforeDate`, `missingSpaceBeforeEmail`, `zeroPaddedDate` |
+| Zero-padded modes, unlike Git | `zeroPaddedFilemode` |
+| Unusual permission bits | `badFilemode` |
+| Irregular tags | `missingTaggerEntry`, `extraHeaderEntry`, `badTagName` |
+| Symbolic links that Git does not follow | `gitattributesSymlink`, `gitignoreSymlink`, `mailmapSymlink` |
+| A syntax error in `.gitmodules`; the settings before it are checked | `gitmodulesParse` |
+
+### Stricter than Git
+
+- A mode of unknown file type, or of over 10 digits. The latter cannot be admitted.
+- `.gitmodules` or `.gitattributes` as a submodule, or as part of a name with backslashes.
+- `.gitmodules` above 8 MiB, or with byte 0x00 or 0xff. It is also checked after a byte order mark.
+- `%0a` in a relative, `git://`, HTTP or FTP submodule URL; an HTTP or FTP URL with several ports or no host.

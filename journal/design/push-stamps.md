@@ -118,3 +118,49 @@ The mean is 4% lower. The rows of landings and the redirect were not measured.
 `pushdedup.TestRule_randomTransmissionsAreAppliedAtMostOnce` delivers the transmissions of 2,400 histories in any order, with failovers, expired events,
 quotas, reused names and clients that ignore the redirect. `TestClients_repeatAnUndonePushButNeverApplyItsCopy` runs the clients, and
 `TestScenarios_copyOfAnUndonePushIsNeverApplied` resends through each node at each step of an upgrade.
+
+## The behavior in release 0.5
+
+### Resent pushes
+
+Git and JGit silently resend a push whose connection closes before the response, and so do some proxies. Such a copy has the same bytes as a
+deliberate repetition, such as creating a deleted branch again. If your token could repeat a push, the node therefore redirects the
+request for the refs to `NAME.git/~STAMP/`, and git prints `warning: redirecting to`. The stamp says when the command began.
+A push is not applied if its token has made the same update since then, or if the ref events since then have expired.
+
+A token is redirected in these cases:
+
+- A ref has returned to a value from which the token once moved it. That includes a deleted branch that the token created.
+- A branch on which the token landed was rewound. Behind an HTTP proxy, that holds for any ref that the token pushed to.
+- The token is a namespace token or the admin token, and has pushed to an earlier repository of the same name in the last day.
+- In the last day, a push of the token was rejected behind an HTTP proxy or on a new connection. `fetch first` counts only for a ref that has been rewound.
+- The repository has had a forced update or a ref deletion, and also over 9,000 writes or 24,000 ref updates. This applies to every token.
+
+A redirected client must follow the redirect, so git needs `http.followRedirects` at its default.
+
+Git that asks a credential helper follows the redirect but posts to the first URL, and so does isomorphic-git. On a direct connection,
+the node uses the stamp of the preceding request instead. Behind an HTTP proxy or on a new connection, such a client can make any new update,
+but it gets an unknown outcome for a repetition that the node cannot tell from a copy. Git 2.29 or later can repeat an update once or twice a day, and may need a
+second attempt. Other clients, and git with `http.userAgent`, cannot. To lift this limit, put the token in the URL or in a header, or set
+`http.proactiveAuth=basic` in git 2.46 or later.
+
+Landings, rejections, reused names and the pushes of those clients are remembered for a day, so a proxy must not hold a push for longer.
+
+### Behind a proxy
+
+Without `--public-url`, a node builds `remote` from `X-Forwarded-Proto`, `X-Forwarded-Host` and `X-Forwarded-Port`. If the
+first two are absent, it reads `Forwarded` instead of all three. The host defaults to `Host`, `X-Forwarded-Prefix` is added,
+and port 443 implies `https`. Make the proxy overwrite or remove these headers in its clients' requests.
+If a TLS proxy sends none of these, set `--public-url`.
+A proxy must pass on `X-Request-Id`, which the Go client requires.
+
+Prefer a TCP load balancer, or one of the shipped proxy configurations. Other HTTP proxies may resend a
+request whose response is lost. The [copy of a push](../../docs/git.md#resent-pushes) is not applied, and its outcome is unknown. The copy of a REST write is
+recognized only by its `Idempotency-Key`. A push may be redirected to a longer path, so a proxy that removes a path prefix must send
+`X-Forwarded-Prefix`, unless `--public-url` has that prefix.
+
+Make an HTTP proxy add `X-Forwarded-For` to every request that it forwards. A node that refuses the POST of a push then answers 504 instead of
+403, 404, 429 or 503, because it cannot know whether an earlier copy was applied. It does the same if a Git client's POST does not follow its request
+for the refs on one connection. If such a push has a `Content-Length` of over 256 KiB, an invalid pack or an exceeded quota is an unknown outcome
+too, and git prints the cause. Responses with keepalives disable nginx's buffering by themselves.
+A request with both `Content-Length` and `Transfer-Encoding`, or with a folded header line, gets 400 and ends its connection.

@@ -68,3 +68,33 @@ retry constants; loops of features that were added afterwards are not in it.
 | Go client | Its own backoff with jitter and `Retry-After` | Kept |
 | Read whose follower answers late | Repeated once with ReadIndex | **Open:** it repeated 0.7 to 1.6 reads for 100 operations on 250 machines. The load goes to the leader, not to the slow follower |
 | Traffic chart of the status page | One node calls all others | **Open** |
+
+## The behavior in release 0.5
+
+### How control traffic stays small
+
+Each node exchanges heartbeats with about 18 **replica peers**, whatever the size of the cluster. It also sends a periodic report
+to the placement leader, and the answer carries the changes of the placement map.
+
+A cluster of more than 32 nodes is divided into **sections** of about 16 to 32 nodes. Two nodes of each section, its **delegates**,
+forward the reports and collect the section's status. The leader of 1,000 nodes therefore needs 64 connections for control. A node
+calls the leader itself only if it reaches neither delegate. Without a leader, it gets the map from a replica peer and rarely from a seed.
+
+Listings and the status page's traffic figures travel through a tree of replica peers, so they open no connection.
+
+Client requests still connect any gateway to any owner. A node starts few TLS handshakes at a time and serves its established
+connections between them. Failed dials and calls are repeated after growing, randomized delays.
+
+### A thousand nodes on one machine
+
+`go test ./test/storm` runs 994 real transports and placement services without replicas in one process, and six node processes.
+Three of those are both the seeds and the replicas of shard 0, and get a fifth of a core each. The test bounds their handshakes.
+On two cores of a busy machine:
+
+| Event | Time until the leader has 1,000 reports and a correct status | Handshakes of the busiest seed |
+|---|---|---|
+| Start and `init` | 15 s | 1,224 |
+| Loss of the idle leader | 8 s | 60 |
+| Restart of all nodes | 15 s | 236 |
+| Every node calls every seed for the first time | 7 s | 1,013 |
+| Loss of the leader under those calls | 6 s | 7 |

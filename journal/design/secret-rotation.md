@@ -46,3 +46,28 @@ A node that has neither, as after `--admin-token-only`, still completes the requ
 ## Cost
 
 Verifying a token of the active secret gains one atomic load. During an overlap an old token needs a second HMAC.
+
+## The behavior in release 0.5
+
+### After a leak
+
+Rotate with `--overlap 0s`, which also ends the overlap of an earlier rotation. With any longer overlap, whoever has the old secret or
+admin token can mint tokens that outlast it. For the same reason, rotate the secret too if the admin token has leaked, unless the
+audit log shows that it obtained no token. A later rotation never extends an overlap.
+
+Give the file also to the nodes that are `dead`, or stop them. A node that has heard no other for 5 s (13 s among 1,000 nodes) accepts no token until it has
+exchanged maps with the placement leader, a node that stayed in contact, or most nodes, except for the status and the recovery of shards. Until then it answers an unknown key with 503, not 401. Nodes that keep running together behind a partition cannot learn of the rotation, and accept the leaked key.
+
+### If something goes wrong
+
+| Situation | What happens |
+|---|---|
+| A node's file is unreadable or incomplete, or lacks an active key | The running node keeps its keys, logs an error and shows it in `gitfleet status`. Restore the file before the node restarts |
+| `rotate` ran on several machines | The nodes have different new keys, which all stay `pending`. Copy one of the files to every node |
+| You want to cancel a `pending` rotation | Put the previous file back on the nodes |
+| A node is down | The rotation waits until the node returns with the file, or is `dead` |
+| A node with a `pending` key reaches no other node | It answers 503 to the older keys, which may have expired meanwhile |
+| `init` runs with several keys in the file | All but the newest expire at once |
+| Shard 0 is [recovered or recreated](../../docs/recovery.md#force-recover) while every reachable node has a `pending` key | The older keys expire at once, because the lost nodes may have completed the rotation. Use the new admin token |
+| A dead node returns with the old file | It is not ready, and answers 503 to tokens that it cannot verify. After the overlap it cannot connect. It rejoins when it gets the file. If that has been pruned, also restart the node |
+| A local cluster | Its nodes share `DIR/secret`, so there is nothing to copy. `cluster.json` has the old admin token until `gitfleet cluster` restarts, so set `GITFLEET_TOKEN` |

@@ -55,3 +55,21 @@ A builder in another worker loads the layer, the index and the pack again.
 
 Four clusters of four nodes ran [time-sliced](../measurements/fleet-scenario.md#method) sessions with TLS on a busy guest. Two of 38277f6,
 before the new layout and the split, needed 1,443 and 1,463 µs an operation. Two of 7316f04 needed 1,423 and 1,448.
+
+## The behavior in release 0.5
+
+### Other requests
+
+| Request | Steps |
+|---|---|
+| Advertisement, `ls-refs` | The owner answers from cached refs, while a follower confirms its term. Above 512 refs it names their immutable sorted **runs**, which the gateway caches and merges |
+| Capabilities of protocol v2 | The owner returns the object format. It confirms its term only to refuse |
+| Fetch, clone | The actor returns a **pack plan** of inline bytes and extent ranges, which the gateway streams from its chunk cache. The last few pushes are sent without the actor |
+| Fork | Three log entries: a pending record, a pin in the parent's shard, and the live record. A whole fork needs no actor |
+| [Landing, merge](../../docs/merging.md) | A push in whose step 3 the actor builds the new commits (`worker/actor/landing.go`, `git/merge`). For another repository's commit, the gateway first fetches the missing objects (`gateway/merge_transfer.go`) |
+| LFS upload, download | An object is a list of uncompressed entries in an ordinary pack (`git/lfs`). So an upload is a push without refs, and a download a pack plan without its framing |
+| Listing, revoking a namespace token | A broadcast to every shard, through a tree of nodes that share a shard and are therefore already connected |
+| Delete | One entry frees the name. Bounded batches collect the data once the restore window has ended and no fork pins it |
+| [Backup, restore](../../docs/backup.md) | The command line reads records and their immutable layers through a gateway (`storage/backup`). A restore commits them as effects of a nameless repository, pins its ancestors, and then gives it its name (`shard/catalog/imports.go`) |
+| Audit log | The entry of a change stores its record in the same shard (`shard/catalog/audit.go`). A read is a broadcast that merges them (`cluster/router/audit.go`) |
+| [Namespace feed](../../docs/feeds.md#the-feed-of-a-namespace) | The entry of a push adds its event to the shard's outbox. The owner forwards that in batches to the one shard that stores the feed, which drops repetitions |

@@ -8,7 +8,7 @@ rolled-back follower also panics the library.
 
 That experiment had three fixed voters and no snapshots. Checking against one peer lost committed
 entries in 2,971 of 20,000 histories. Checking against every voter lost none, but stalled in 28 of
-10,000 unless the reports were refreshed. [docs/replication.md](../../docs/replication.md#the-stale-disk-rule)
+10,000 unless the reports were refreshed. [The protocol](../design/replication-protocol.md#the-stale-disk-rule)
 states the rule that grew from it. This entry records what membership changes and snapshots added.
 
 ## Found by reasoning

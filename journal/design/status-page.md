@@ -44,3 +44,29 @@ after 12 s, when the first held requests had failed.
 Skipping a redraw while something is focused or selected would show old data. The page instead compares the new elements with the
 existing ones, identifies rows by their first cell, and moves the siblings of a focused row instead of the row. That takes about 40 lines,
 which is less than adding a framework and a build step.
+
+## The behavior in release 0.5
+
+### Overview
+
+The page polls every 2 s. Above 200 nodes it polls less often: every 10 s at 1,000 nodes. Charts cover up to five minutes since the
+page was opened. Use the metrics for history and alerts.
+
+| Figure | Meaning |
+|---|---|
+| Requests | Git and REST requests, counted when they finish. Feeds, cluster operations, Git's first 401 and the page's own requests are left out |
+| "On 4 of 5 nodes" | The nodes that the traffic figures cover. A node is missing if it is down, has just restarted, runs an older release, or reports through a node that has just hung |
+| Errors | Requests that got 429 or 5xx, or whose response a node aborted. A rejected push is not an error |
+| p99 latency | The histogram bucket that contains the percentile. The chart interpolates within it |
+| Hot repositories | The ten repositories whose owners served the most requests in their last complete period of 5 s. Each fork has its own count |
+| Shards | The data shards and shard 0, which holds the placement. Up to 100 unhealthy ones are listed |
+
+| State of a replica | Meaning |
+|---|---|
+| `current` | The shard's leader confirms that it has the log and the packs |
+| `behind` | Its node answers, but it is catching up |
+| `reachable` | Its node answers, but there is no leader to compare it with |
+| `unreachable` | Its node did not answer |
+
+If a poll fails or takes more than 5 s, the page shows the cluster's state as unknown. It names the node that it cannot reach and
+links to other nodes, on which you sign in again.

@@ -52,7 +52,7 @@ Four nodes with 64 shards shared four cores and one disk, without load. The 42,9
 7,300 a second, with 0.38 ms of CPU for each instead of about 2 ms. The cores were the limit. `tar` with one sync takes 0.09 ms for
 each such file, and copied 12,800 a second on a quiet 32-core machine. Verification is about half of the difference. This is one run.
 
-With 200,000 replicas beside sessions, [one run](../../docs/performance.md#repair) of `bench repair` missed the targets for the rate, the p99 and refusals. The servers used 8.7 of 16 cores during the repair,
+With 200,000 replicas beside sessions, [one run](../../docs/performance.md#failures-and-repair) of `bench repair` missed the targets for the rate, the p99 and refusals. The servers used 8.7 of 16 cores during the repair,
 against 7.2 before it, so their CPUs were not the limit. The limiter and the shared disk are the candidates; the run was not profiled, and the cause of the refusals during the return is not known.
 The benchmark took 10.5 minutes, of which the forks and their first checkpoints took 3 and the end 3.
 

@@ -171,3 +171,16 @@ Commit 690ee64 also has the pipes and [batching under a backlog](raft-batching.m
 
 One hot repository may have become slower. Over seven alternating runs it took 2,604 pushes/s, and 2,734 without the deferral, the pipes, the new
 cache policy and the batching. Switching the deferral, the policy, the batching or the size of the pipes alone changed it by at most 2%.
+
+## The behavior in release 0.5
+
+### Threads
+
+The goroutine that reads an advertisement or fetch request from another node also answers it, if the catalog rows, refs and packs are in
+memory. It checks the follower's term against state that Raft publishes. Before any wait, it passes the connection to another goroutine.
+
+One executor runs all Raft groups. When it falls behind, it divides the appends of their steady replicas among several goroutines (`multiraft/core/lane.go`).
+
+A node that uses less than 0.7 CPUs runs its Go code on one thread, so a message is read, handled and answered without
+waking another (`support/threads`). The log then syncs through Linux's asynchronous I/O. More load, a backlog, a long stream,
+a checkpoint or a garbage collection of the heap adds threads, up to `--cpus`. Code in the node that computes or waits for a disk for milliseconds calls `threads.RequestAll` first.

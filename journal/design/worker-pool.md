@@ -91,3 +91,19 @@ could block everything else. Each kind of call has its own queue, and a call wai
 further down: upload, content, fetch, write, derive, derive-leaf, database. Numbering the nesting
 depth at run time does not work: a result first requested at depth 0 is shared with callers at depth
 1, who then wait for their own queue. So the request states whether it is a leaf.
+
+## The behavior in release 0.5
+
+### Memory
+
+| Part | Share of `--memory-bytes` | Of 8 GiB, with 4 CPUs |
+|---|---|---|
+| Heap | `--heap-bytes` | 2.7 GiB |
+| Page cache, sockets, the catalog's 64 MiB cache | An eighth | 1 GiB |
+| Shared workers, 128 MiB each | Half of `--cpus`, from 2 to 32. While actors are evicted they double, up to a third of the rest, at most 128, and later shrink | 2 to 11 |
+| Exclusive workers, 128 MiB each | The rest, from 7 to 256, on demand. With fewer than 15, each kind of large call runs alone | 23 |
+
+The node logs this division, and warns if it does not fit. The budgets inside the heap shrink below 3 GiB, except the buffers of
+the log and of peers. Add memory if `gitfleet_actor_evictions_total` or `gitfleet_actor_activations_total` grows steadily.
+`gitfleet_actor_moves_total` counts repositories [too large to share a worker](../../docs/limits.md#workers).
+`gitfleet_worker_oom_kills_total` should stay 0. `gitfleet_worker_peak_bytes` is 0 without the kernel's `memory.peak`.

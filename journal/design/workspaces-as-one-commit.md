@@ -50,3 +50,43 @@ With 30,000 more untracked files and 300 branches, one run took 11 s for the fir
 - A clean `git status` seemed to prove that a restore loses nothing. It hides files with assume-unchanged or skip-worktree, whatever a
   lossy filter removes, and ignored files at a saved path. Each has its own check.
 - `git rev-list --missing=print COMMIT^{tree}` fails in a treeless clone. It needs `--no-walk COMMIT`.
+
+## The behavior in release 0.5
+
+### Saving
+
+A save adds one commit to `refs/workspaces/NAME` in `origin`. It changes no ref, index entry or file of the clone, runs no hook, and needs no Git identity.
+
+| Stored | Details |
+|---|---|
+| Branches and `HEAD` | Every local branch with its commits, and its upstream if that is in `origin`. `HEAD` may be detached or unborn |
+| Index | Staged changes, conflicts, and the flags intent-to-add, skip-worktree and assume-unchanged |
+| Working tree | Tracked and untracked files, symbolic links, executable bits and empty directories |
+
+Everyone who can read the repository can read its workspaces. Files are stored byte for byte, without line ending conversion, and a Git LFS
+file is uploaded as an ordinary file. A file with any other clean filter is stored as `git add` would store it, so git-crypt's files stay
+encrypted, and the save fails if the filter fails. Set the filter up before you restore, for example with `git-crypt unlock`. A clone without
+it gets the encrypted files, and like `git add`, it cannot encrypt new ones.
+
+A save is not an atomic snapshot, so a file that a program is writing can be stored half written. A save fails if a file shrinks during
+each of its four scans, or if other sandboxes save under the same name during each of its 20 pushes. Repeat it then.
+
+Ignored files, remote-tracking branches, reflogs, hooks, configuration, file times and other permission bits are never stored. The following are
+not stored either, and both commands print a `not saved:` line for each on standard error. With `--json`, they are also in `omitted`.
+
+- Stashes, and tags, notes and other refs that `origin` lacks.
+- The state of a merge, rebase, cherry-pick, revert, `git am` or bisection in progress. Its conflicts are stored.
+- The content of submodules and nested repositories. Run the commands in each of them too.
+- Whatever a clean filter removes, such as the output in a notebook. The line names the files that a filter changed, also by encryption.
+- The Git LFS objects of commits and of the index, if `git lfs push` fails. A repository that requires them then rejects the save.
+- Other working trees of `git worktree`, and the patterns of a sparse checkout.
+- Sockets, pipes, devices, unreadable directories, and names that Git refuses, such as `git~1`. An unreadable file fails the save.
+
+Each save fast-forwards the ref, also if another sandbox has saved meanwhile, so earlier saves stay in its history and count against the quota.
+The commit's tree is the working tree, so `gitfleet repo diff REPO --head refs/workspaces/NAME` shows an agent's uncommitted work.
+Where `deny_force_push` is off, `git push origin :refs/workspaces/NAME` deletes a workspace.
+
+A save hashes only the files that changed, with a cache in `.git/gitfleet-workspace` that you may delete. Unfiltered copies of the files stay
+in the local `.git/objects` until `git gc` prunes them. A save uploads what differs from
+the branches and from the last save of that name. After a small edit in a tree of 7,000 files and 3,200 directories, a save takes about 120 ms, and the
+first one about 0.4 s. That is on four shared cores of an AMD EPYC, with the cluster on the same machine: `go test ./test/product -run '^$' -bench WorkspaceSave`.

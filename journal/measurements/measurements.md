@@ -9,7 +9,7 @@ vCPUs that also ran builds and tests, unless a section says otherwise.
 go run ./bench evaluation --repository PATH --samples 5 --server-cpus 23-25 --targets gitfleet,peer,OLD_BINARY
 ```
 
-Server CPU in ms, unless a row says otherwise, of three nodes or the peer on three vCPUs. The [cases](../../docs/benchmarks.md#evaluation) ran once
+Server CPU in ms, unless a row says otherwise, of three nodes or the peer on three vCPUs. The [cases](../design/benchmark.md#evaluation) ran once
 for each target; a fork or a repeated clone is the mean of five. The design was tuned on django and git/git, and not on flask or requests.
 The peer has no bitmaps and hides no object, and its push followed no idle time. A request times out after 2 minutes.
 
@@ -45,7 +45,7 @@ The parent's p99 misses its target of 50 ms. In the first 25 s each node writes 
 
 ## Cost of a fetch
 
-An imported history, on three nodes that share three vCPUs of a busy machine, against `git upload-pack` 2.39.5 without bitmaps on the same objects. Each cell is one first request: gitfleet's bytes, then its server CPU, as a fraction of git's. "Behind" counts first parents. The `incremental` case of the [evaluation benchmark](../../docs/benchmarks.md) repeats the comparison for any repository.
+An imported history, on three nodes that share three vCPUs of a busy machine, against `git upload-pack` 2.39.5 without bitmaps on the same objects. Each cell is one first request: gitfleet's bytes, then its server CPU, as a fraction of git's. "Behind" counts first parents. The `incremental` case of the [evaluation benchmark](../design/benchmark.md) repeats the comparison for any repository.
 
 | Request | git/git | django |
 | --- | --- | --- |

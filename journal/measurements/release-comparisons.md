@@ -2,7 +2,7 @@
 
 ## abfd680 against 06eae7c, with 30,000 sessions
 
-The command is that of [Performance](../../docs/performance.md#against-the-previous-release), with `--warmup 20s --duration 100s`.
+The command is that of [Performance](../../docs/performance.md#agent-sessions), with `--warmup 20s --duration 100s`.
 
 | Each run | 06eae7c | abfd680 | abfd680 through proxies |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Release 0b2bdf3 on separate machines
 
-Each figure is from one run, with plain HTTP and without cgroups. [benchmarks.md](../../docs/benchmarks.md) defines the session, an operation and
+Each figure is from one run, with plain HTTP and without cgroups. [benchmarks.md](../design/benchmark.md) defines the session, an operation and
 the checks on every answer.
 
 | Goal | Result |

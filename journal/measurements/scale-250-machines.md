@@ -1,6 +1,6 @@
 # The tail and the idle cost on 250 machines
 
-[docs/scale.md](../../docs/scale.md) has the method. The first runs had twenty 4-core generators with one baseline each. Commit 7eadd11 ran first, and 679e562 then ran on the same machines. Each ran once,
+[The list of figures](figures-before-0.5.md#method) has the method. The first runs had twenty 4-core generators with one baseline each. Commit 7eadd11 ran first, and 679e562 then ran on the same machines. Each ran once,
 so the first also paid for the machines' first use of their memory, and only it logged requests above 50 ms.
 
 | | 679e562 | 7eadd11 |

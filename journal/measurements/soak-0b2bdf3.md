@@ -55,7 +55,7 @@ The soak has no partitions or power losses; [guarantees.md](../../docs/guarantee
 
 | Part | Default | Checks |
 | --- | --- | --- |
-| [Sessions](../../docs/benchmarks.md#definitions) | 1,000 live, 600 operations a second in an open loop | [Every ref and pack](../../docs/benchmarks.md#definitions) |
+| [Sessions](../design/benchmark.md#definitions) | 1,000 live, 600 operations a second in an open loop | [Every ref and pack](../design/benchmark.md#definitions) |
 | Expiring pairs: a fork, a push, a fork of that fork, a push, a fetch, and a TTL of 15 to 60 s on each | 5 pairs a second | The same. Each repository is gone after its TTL, and no earlier read gets a 404 |
 | The pairs' baseline, a large push that also expires | A new one every minute | The same |
 
@@ -96,7 +96,7 @@ go tool pprof -top -diff_base soak-output/node-heap-1500s.pprof soak-output/node
 
 | State | Released |
 | --- | --- |
-| Raft log, its index, and changed catalog rows | By a [checkpoint](../../docs/replication.md#the-log), about every 5 minutes or more often |
+| Raft log, its index, and changed catalog rows | By a [checkpoint](../design/replication-protocol.md#the-log), about every 5 minutes or more often |
 | Database of a deleted repository | At its shard's next checkpoint |
 | Extents of a deleted repository | 30 s after their last read |
 | Cached refs and recent pushes; the owner's actor | With the repository, or when their cache is full |

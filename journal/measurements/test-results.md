@@ -1,6 +1,6 @@
 # Results of long test runs
 
-[Testing](../../docs/testing.md) describes the fault harness and the simulation.
+[Testing](../../docs/contributing.md) describes the fault harness and the simulation.
 
 ## The check on b767599
 
@@ -309,7 +309,7 @@ Three patches are applied with `git apply`, because the local harness cannot exp
 | --- | --- |
 | `no-fsync`, with two power losses of all machines | 280 violations of six checks, among them *linearizability* and *single winner* |
 | `no-journal-fsync`, with the same power losses | 6 violations of *content* |
-| `ignore-reported-term` | P3 in 2 of 300 [simulated histories](../../docs/testing.md#the-simulation) |
+| `ignore-reported-term` | P3 in 2 of 300 [simulated histories](../../docs/contributing.md#the-fault-harness) |
 
 ## Faults of the simulation
 

@@ -36,8 +36,13 @@ func TestJournalIndex_listsEveryEntry(t *testing.T) {
 		}
 	}
 	require.Zero(t, unlistedCount, "entries outside journal/design, journal/measurements and journal/bugs")
+	requireGeneratedPage(t, journalIndexPath, index)
+}
+
+// requireGeneratedPage fails unless the file name has expectedContent. With -update it first writes that.
+func requireGeneratedPage(t *testing.T, name, expectedContent string) {
 	if *updatesFiles {
-		require.NoError(t, os.WriteFile(path.Join(rootDirectory, journalIndexPath), []byte(index), 0o644))
+		require.NoError(t, os.WriteFile(path.Join(rootDirectory, name), []byte(expectedContent), 0o644))
 	}
-	require.Equal(t, index, string(readFile(t, journalIndexPath)), "run go test ./test/docs -update")
+	require.Equal(t, expectedContent, string(readFile(t, name)), "%s is outdated: run go test ./test/docs -update", name)
 }

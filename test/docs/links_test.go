@@ -1,4 +1,4 @@
-// Package docs checks the links of the Markdown files, and generates the index of the journal.
+// Package docs checks the links of the Markdown files, and generates the index of the journal and the tables of docs/formats.md.
 package docs
 
 import (
@@ -88,10 +88,7 @@ func TestLinks_nameExistingFilesAndHeadings(t *testing.T) {
 
 func TestComments_nameExistingPages(t *testing.T) {
 	pagePattern := regexp.MustCompile(`\b(?:journal|docs)/[\w./-]+\.md`)
-	for _, name := range listFiles(t, "cmd/*.go", "internal/*.go", "client/*.go", "api", "deploy") {
-		if strings.HasSuffix(name, "_test.go") {
-			continue
-		}
+	for _, name := range listFiles(t, "*.go", "*.py", "*.sh", "api", "deploy") {
 		for _, page := range pagePattern.FindAll(readFile(t, name), -1) {
 			assert.FileExists(t, path.Join(rootDirectory, string(page)), "named in %s", name)
 		}

@@ -25,7 +25,7 @@ import (
 
 var batchTaskCount = flag.Int("batch-tasks", 4, "number of tasks in TestBatchExample")
 
-// This test follows docs/batches.md.
+// This test follows docs/evaluations.md.
 func TestBatchExample(t *testing.T) {
 	f := startFixture(t)
 	const versionCount = 4

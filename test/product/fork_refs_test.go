@@ -33,7 +33,7 @@ func TestForkWorkspace_branchesARollout(t *testing.T) {
 	second := runJSON[api.Repository](cli, "repo", "fork", "eval/first", "eval/second", "--workspace=step")
 	require.Equal(t, "HEAD\nrefs/heads/Topic\nrefs/heads/main\nrefs/heads/topic\nrefs/workspaces/step\n",
 		runInSandbox(t, source, "git ls-remote "+second.GetAuthenticatedRemote()+" | cut -f2"))
-	// These are the commands of docs/workspaces.md for an image that has a checkout.
+	// These are the commands of docs/evaluations.md for an image that has a checkout.
 	runInSandbox(t, image, "git remote set-url origin "+second.GetAuthenticatedRemote()+`
 		git fetch --quiet --prune origin; git checkout --quiet --force -B main origin/main; gitfleet workspace restore step`)
 	require.Equal(t, savedState, runInSandbox(t, image, printWorkspaceState))

@@ -105,7 +105,7 @@ func TestResumingBody_releasesTheWorkerOfAStalledReader(t *testing.T) {
 	}
 }
 
-// The limits are those of docs/isolation.md: 10 s, or four times the duration of the last skip if that is longer.
+// The limits are those of journal/design/limiter.md: 10 s, or four times the duration of the last skip if that is longer.
 func TestResumingBody_releasesEachResponseAtItsLagLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		worker := &contentWorker{content: []byte("abcde"), pinnedQuery: "ref=1"}

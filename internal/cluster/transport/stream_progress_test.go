@@ -31,7 +31,7 @@ func TestStallDetector_RecordPoll_failsOnlyIfBytesStayInTransit(t *testing.T) {
 	}
 }
 
-// docs/partial-failures.md documents the timeout.
+// journal/design/node-health.md documents the timeout.
 func TestStallDetector_RecordPoll_failsAfter9Seconds(t *testing.T) {
 	var detector stallDetector
 	elapsed := faultPollInterval

@@ -23,13 +23,13 @@ import (
 	"gitfleet/internal/support/prerequisite"
 )
 
-// acceptedChecks are the errors of git fsck that docs/validation.md lists as accepted.
+// acceptedChecks are the errors of git fsck that docs/limits.md lists as accepted.
 var acceptedChecks = []string{
 	"badDate", "badDateOverflow", "badEmail", "badName", "badTimezone", "missingEmail", "missingNameBeforeEmail",
 	"missingSpaceBeforeDate", "missingSpaceBeforeEmail", "zeroPaddedDate", "zeroPaddedFilemode",
 }
 
-// stricterRefusals matches the refusals that docs/validation.md lists as stricter than Git.
+// stricterRefusals matches the refusals that docs/limits.md lists as stricter than Git.
 var stricterRefusals = regexp.MustCompile(strings.Join([]string{
 	`badFilemode`,
 	`gitmodulesParse`,

@@ -13,7 +13,7 @@ const (
 	recoveryKey            = "E" // -> Recovery
 	feedPositionsKey       = "F" // -> feedPositions
 	retiredIndexKey        = "V" // -> numberRow (unused); present once retiredTable is maintained
-	lastExpiryKey          = "X" // -> lastExpiryRow; only release 06eae7c reads it
+	lastExpiryKey          = "X" // -> lastExpiryRow; only release 0.4 reads it
 	outboxIndexKey         = "O" // -> numberRow (the last index of an event that exceeded its log index)
 	usageProgressKey       = "W" // -> model.RepoID (the last that usageTable includes)
 	usageTable             = "U" // namespace -> model.Usage

@@ -1,4 +1,6 @@
-# Replication
+# The replication protocol and its timeouts
+
+This entry states the rules of release 0.5 together. The entries on stale disks, lost voters and complete copies have their reasons.
 
 Each shard is one Raft group of three voters. Shard 0 has five in a cluster of five nodes or more, because every repair needs it, unless one of three zones would then hold a majority. A node runs all its groups over one log and one connection for each peer. The protocol, in
 `internal/cluster/multiraft/core`, adds the rules below to `go.etcd.io/raft` and has no goroutines, clock or I/O.
@@ -63,7 +65,7 @@ once its successor is heard.
 
 ## Copies
 
-[Large packs](limits.md) are not in the log. A replica is a **copy** only if it has applied the log and holds every pack that the log
+[Large packs](../../docs/limits.md) are not in the log. A replica is a **copy** only if it has applied the log and holds every pack that the log
 has published.
 
 | Step | Waits until |
@@ -79,7 +81,7 @@ were published since a probe of the last 15 s.
 
 ## Repair
 
-A new replica copies the leader's checkpoint. Its databases arrive in verified batches, as [elastic work](isolation.md) on both nodes.
+A new replica copies the leader's checkpoint. Its databases arrive in verified batches, as elastic work on both nodes.
 At most 1/32 of a large cluster's shards move at once, and those with the fewest live copies go first.
 
 A node that returns after its repair gets its former shards back. It discards their Raft state, keeps each file that is intact and matches
@@ -93,15 +95,15 @@ No timeout replaces a report. Instead, the leader **demotes** a silent or unheal
 - Two voters always remain, and both must store that change. Their shard stops while either is down.
 - A voter that still answers is demoted only by a healthy majority.
 - A leader demotes a voter that another one hears only if it can make a new connection to that one.
-- The leader promotes the learner once it is healthy and is a [copy](#copies).
+- The leader promotes the learner once it is healthy and is a copy.
 - A stopping node waits up to 8 s for pending demotions and promotions.
 
 A replica that restarts before the demotion commits waits for the lost node, and a plain `gitfleet remove` does not replace its report.
-[`remove --accept-data-loss`](recovery.md#removing-a-node-that-shards-wait-for) does: the others proceed in a new
-[recovery epoch](formats.md#identifiers), and drop no committed entry unless one of their disks is stale.
-If another voter is down or empty too, only [force-recover](recovery.md#force-recover) helps.
+[`remove --accept-data-loss`](../../docs/recovery.md#removing-a-node-that-shards-wait-for) does: the others proceed in a new
+[recovery epoch](../../docs/formats.md#identifiers), and drop no committed entry unless one of their disks is stale.
+If another voter is down or empty too, only [force-recover](../../docs/recovery.md#force-recover) helps.
 
-Both commands first [ban the lost disks](recovery.md#banned-disks), and have every other node store which shards will reopen. No timeout
+Both commands first [ban the lost disks](../../docs/recovery.md#banned-disks), and have every other node store which shards will reopen. No timeout
 replaces a node's answer. So a push to a fork asks an ancestor's shard about its inherited layers only once after each recovery.
 
 A disk from before a recovery that is not banned enters the later epoch only through reports. It first stores the voters that the epoch has
