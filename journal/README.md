@@ -470,6 +470,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Paced demotions left most shards exposed to a second crash](bugs/slow-demotions.md)
 - [A slow node declared its connections faulty during a repair](bugs/slow-handshakes-are-no-fault.md)
 - [A drain onto a node with very slow syncs stalls under steady writes](bugs/slow-learner-never-caught-up.md)
+- [A slow node killed its workers as hung](bugs/slow-node-kills-worker.md)
 - [The kernel closed the connection of a slow reader](bugs/slow-reader-disconnected.md)
 - [A slow reader held a worker once the buffers were full](bugs/slow-reader-holds-worker.md)
 - [Under steady large pushes, a replica with a slow disk never became a voter](bugs/slow-replica-never-votes.md)

@@ -38,6 +38,9 @@ const testMemoryBytes = 8 << 30
 
 var testRef = model.Ref{Name: "refs/heads/main", ID: object.NewID([]byte("01234567890123456789"))}
 
+// testEffect creates testRef.
+var testEffect = layer.Encode(&layer.Effect{ID: 1, Totals: layer.Totals{RefCount: 1}, CopiedRefs: []layer.RefEntry{{Ref: testRef}}})
+
 // startPool returns a pool in which every repository's first effect creates testRef.
 // beforeGetLayer runs at the start of each GetLayer call.
 func startPool(t testing.TB, config Config, beforeGetLayer func(context.Context, *Pool)) *Pool {
@@ -45,9 +48,8 @@ func startPool(t testing.TB, config Config, beforeGetLayer func(context.Context,
 	pool, err := NewPool(config)
 	require.NoError(t, err)
 	t.Cleanup(pool.Close)
-	effect := layer.Encode(&layer.Effect{ID: 1, Totals: layer.Totals{RefCount: 1}, CopiedRefs: []layer.RefEntry{{Ref: testRef}}})
 	actorapi.ReadEffects.Handle(config.Mux, func(context.Context, *actorapi.EffectsRequest) (*actorapi.EffectsResponse, error) {
-		return &actorapi.EffectsResponse{FirstSeq: 1, Effects: [][]byte{effect}}, nil
+		return &actorapi.EffectsResponse{FirstSeq: 1, Effects: [][]byte{testEffect}}, nil
 	})
 	actorapi.GetLayer.Handle(config.Mux, func(ctx context.Context, request *actorapi.InheritRequest) (*actorapi.InheritResponse, error) {
 		if beforeGetLayer != nil {

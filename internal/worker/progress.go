@@ -16,7 +16,7 @@ import (
 const (
 	pingInterval = 2 * wait.IdlePeriod
 	// While a ping is unanswered, the worker's threads are sampled every sampleInterval. A worker
-	// that uses or waits for a core is slow, not hung, until it has been silent for maxBusyTime.
+	// that uses a core, or waits for a core or its node, is not hung until it has been silent for maxBusyTime.
 	sampleInterval = 250 * time.Millisecond
 	maxBusyTime    = time.Minute
 	// maxStoppedTime applies after a stop signal, and maxBlockedTime to every other wait.
@@ -101,7 +101,8 @@ func (p *process) waitForHang(unanswered context.Context) (isHung bool) {
 
 func (p *process) recordSample(sampler *threadSampler) (stall time.Duration, isStopped bool) {
 	isBusy, isStopped := sampler.takeSample()
-	if isBusy {
+	// A ping and its answer queue behind large frames, which a busy node can take seconds to transfer.
+	if isBusy || p.conn.IsDelayingPeer() {
 		p.stall.Store(0)
 		return 0, isStopped
 	}

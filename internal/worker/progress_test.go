@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -40,6 +41,22 @@ func TestCall_slowCallIsNoHang(t *testing.T) {
 	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, func(context.Context, *Pool) { time.Sleep(maxBlockedTime + 2*pingInterval) })
 	worker := pool.shared.workers[0].current.Load()
 	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
+	require.True(t, worker.isConnected())
+}
+
+func TestCall_slowReaderInTheNodeIsNoHang(t *testing.T) {
+	prerequisite.SkipIfShort(t)
+	mux := transport.NewMux()
+	actorapi.ReadEffects.HandleInline(mux, func(*actorapi.EffectsRequest) *actorapi.EffectsResponse {
+		time.Sleep(2 * (maxBlockedTime + pingInterval)) // The node reads nothing from the worker meanwhile.
+		return &actorapi.EffectsResponse{FirstSeq: 1, Effects: [][]byte{testEffect}}
+	})
+	pool, err := NewPool(Config{DataDirectory: t.TempDir(), Mux: mux, Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)})
+	require.NoError(t, err)
+	defer pool.Close()
+	worker, layerID := pool.shared.workers[0].current.Load(), newForkState().Lineage.Ancestors[0]
+	_, err = Call(t.Context(), pool, layerID.Repo, actorapi.ExportLayer, &layerID)
+	require.NoError(t, err)
 	require.True(t, worker.isConnected())
 }
 

@@ -67,6 +67,16 @@ func (c *Conn) flushAndUnlock() {
 	}
 }
 
+// IsDelayingPeer reports whether a connection on pipes waits for this process: its input has unread
+// bytes, or the peer has emptied the output pipe while frames are still unsent.
+func (c *Conn) IsDelayingPeer() bool {
+	c.mutex.Lock()
+	stream, isSocket := c.stream.(*socket.Conn)
+	isWriting := c.isWriting
+	c.mutex.Unlock()
+	return isSocket && (stream.HasUnreadBytes() || isWriting && stream.IsOutputPipeEmpty())
+}
+
 // takeQueueAndUnlock returns an empty buffer if no frame is queued.
 func (c *Conn) takeQueueAndUnlock() *buffer {
 	batch := c.openQueueLocked()

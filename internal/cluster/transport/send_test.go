@@ -74,3 +74,30 @@ func TestConn_senderLeavesTheRestOfAFrameToTheWriterIfTheSocketIsFull(t *testing
 		}
 	}
 }
+
+func TestConn_IsDelayingPeer_dependsOnWhichEndHasToMoveBytes(t *testing.T) {
+	input, peerOutput, err := os.Pipe()
+	require.NoError(t, err)
+	peerInput, output, err := os.Pipe()
+	require.NoError(t, err)
+	peer := socket.JoinPipes(peerInput, peerOutput)
+	defer peer.Close()
+	// This connection has unsent frames, and neither a reader nor a writer goroutine.
+	conn := newUnstartedConn(NewMux(), nil)
+	conn.stream = socket.Wrap(socket.JoinPipes(input, output))
+	defer conn.Close()
+	require.True(t, conn.IsDelayingPeer(), "frames are unsent and the output pipe is empty")
+
+	_, err = conn.stream.Write([]byte{0})
+	require.NoError(t, err)
+	require.False(t, conn.IsDelayingPeer(), "the peer has unread input")
+
+	_, err = peer.Read(make([]byte, 1))
+	require.NoError(t, err)
+	conn.isWriting = false
+	require.False(t, conn.IsDelayingPeer(), "every frame has been sent and read")
+
+	_, err = peer.Write([]byte{0})
+	require.NoError(t, err)
+	require.True(t, conn.IsDelayingPeer(), "this end has unread input")
+}

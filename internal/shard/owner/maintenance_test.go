@@ -27,7 +27,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	maxInheritedGrowthBytes = testGrowthBytes
+	maxInheritedGrowthBytes, maxInheritedRefBytes = testGrowthBytes, testInheritedRefBytes
 	worker.RunIfRequested()
 	leaktest.RunTests(m)
 }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // JoinPipes returns a connection that takes over the non-blocking ends of two pipes.
@@ -40,6 +42,17 @@ func (c *pipeConn) SyscallConn() (syscall.RawConn, error) {
 	input, inputErr := c.File.SyscallConn()
 	output, outputErr := c.output.SyscallConn()
 	return rawPipes{RawConn: input, output: output}, errors.Join(inputErr, outputErr)
+}
+
+// IsOutputPipeEmpty reports whether s wraps a result of JoinPipes whose peer has read every written byte.
+func (s *Conn) IsOutputPipeEmpty() (isEmpty bool) {
+	if pipes, isPipe := s.raw.(rawPipes); isPipe {
+		_ = pipes.output.Control(func(descriptor uintptr) { // It fails only after Close.
+			unreadCount, err := unix.IoctlGetInt(int(descriptor), unix.SIOCINQ)
+			isEmpty = err == nil && unreadCount == 0
+		})
+	}
+	return isEmpty
 }
 
 type rawPipes struct {
