@@ -49,4 +49,6 @@ type LFSAction struct {
 type LFSError struct {
 	Code    int    `json:"code,omitempty"`
 	Message string `json:"message"`
+	// Reason is the Error.Code of a request that a node has failed. It separates overload from faults, which share status 429.
+	Reason string `json:"reason,omitempty"`
 }

@@ -30,7 +30,8 @@ func (s *Server) serveLFS(writer http.ResponseWriter, request *http.Request, nam
 		handler, permission = s.uploadLFSObject, auth.Push
 	default: // git-lfs then stops asking for locks. The answer depends only on the URL, so it needs no token.
 		s.git.Admission.PaceRejection(request.Context())
-		writeLFSMessage(writer, http.StatusNotImplemented, "this server has only the batch API and the basic transfers of Git LFS, and no locks")
+		const message = "this server has only the batch API and the basic transfers of Git LFS, and no locks"
+		writeLFSFailure(writer, http.StatusNotImplemented, api.LFSError{Message: message})
 		return
 	}
 	s.serveCall(writer, request, gitservice.LFSWork, func(c *call) error {
@@ -102,12 +103,12 @@ func writeLFSError(writer http.ResponseWriter, err error) (statusCode int) {
 	case http.StatusTooManyRequests:
 		writer.Header().Set("Retry-After", retryAfterSeconds)
 	}
-	writeLFSMessage(writer, statusCode, err.Error())
+	writeLFSFailure(writer, statusCode, api.LFSError{Message: err.Error(), Reason: string(getPublicCode(status.GetCode(err)))})
 	return statusCode
 }
 
-func writeLFSMessage(writer http.ResponseWriter, statusCode int, message string) {
+func writeLFSFailure(writer http.ResponseWriter, statusCode int, failure api.LFSError) {
 	writer.Header().Set("Content-Type", api.LFSMediaType)
 	writer.WriteHeader(statusCode)
-	_ = json.NewEncoder(writer).Encode(api.LFSError{Message: message}) // The client is gone if this fails.
+	_ = json.NewEncoder(writer).Encode(failure) // The client is gone if this fails.
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,8 +12,10 @@ import (
 	"net/http"
 
 	"gitfleet/api"
+	"gitfleet/bench/gitclient"
 	"gitfleet/client"
 	"gitfleet/internal/git/lfs"
+	"gitfleet/internal/support/status"
 	"gitfleet/test/faults/history"
 )
 
@@ -133,9 +136,19 @@ func (s *session) sendLFS(method, baseURL, name string, pointer lfs.Pointer, con
 	}
 	defer response.Body.Close()
 	if body, err = io.ReadAll(response.Body); err == nil && (response.StatusCode == http.StatusTooManyRequests || response.StatusCode >= http.StatusInternalServerError) {
-		err = fmt.Errorf("status %d: %.300s", response.StatusCode, body)
+		err = newLFSFailure(response.StatusCode, body)
 	}
 	return response.StatusCode, body, err
+}
+
+// newLFSFailure returns a gitclient.HTTPError only for overload. LFS also reports faults with status 429,
+// and the checks of partial failures must not exempt those.
+func newLFSFailure(statusCode int, body []byte) error {
+	var failure api.LFSError
+	if json.Unmarshal(body, &failure) == nil && failure.Reason == string(status.Overloaded) {
+		return &gitclient.HTTPError{Status: statusCode, Body: string(body)}
+	}
+	return fmt.Errorf("status %d: %.300s", statusCode, body)
 }
 
 // checkLFSObjects records whether each download agrees with expected. It returns the error of one that stays unanswered.
