@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -37,6 +36,8 @@ var backupHandlers = map[string]func(*backupCall) ([]byte, error){
 	backupapi.ListOperation: (*backupCall).listRecords,
 	backupapi.ReadOperation: (*backupCall).readExtent,
 	backupapi.StepOperation: (*backupCall).importStep,
+
+	backupapi.RequireVersion5Operation: (*backupCall).requireVersion5,
 
 	backupapi.ListRevocationsOperation:    (*backupCall).listRevocations,
 	backupapi.RestoreRevocationsOperation: (*backupCall).restoreRevocations,
@@ -146,20 +147,23 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 	return err
 }
 
-// fitToClusterVersion removes the fields of a restored record that need a later cluster version. It refuses
-// a setting whose loss would change how a landing is made, because an owner of the previous release would drop it.
+// fitToClusterVersion removes the fields of a restored record that need a later cluster version, or refuses it.
 func (c *backupCall) fitToClusterVersion(record *model.Repository) error {
 	if c.server.config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
 		return nil
 	}
-	if record.State.Landing == model.LandingRebase {
-		return fmt.Errorf("repository %s has the setting landing=rebase, which requires cluster version 5; finish upgrading every node", record.Name)
-	}
-	if record.State.LFSMode != model.LFSUnset {
-		return fmt.Errorf("repository %s uses Git LFS, which requires cluster version 5; finish upgrading every node", record.Name)
+	if err := record.CheckVersion4Restore(); err != nil {
+		return err
 	}
 	record.RootID, record.State.Adoptions, record.State.Landing = model.RepoID{}, 0, model.LandingUnset
 	return nil
+}
+
+func (c *backupCall) requireVersion5() ([]byte, error) {
+	if version := c.server.config.Directory.GetClusterVersion(); version < model.ClusterVersion5 {
+		return nil, status.Errorf(status.Invalid, "the cluster version is %d, expected %d", version, model.ClusterVersion5)
+	}
+	return backupapi.Empty{}.MarshalMsg(nil)
 }
 
 func (c *backupCall) listRecords() ([]byte, error) {

@@ -41,5 +41,6 @@ func requireRestore(source *dataSet, store string) {
 		restored.Token = d.cluster.AdminToken
 		d.verifyRepository(&restored, d.node)
 	}
+	d.requireUsageOfListedRepositories()
 	d.cluster.KillAll()
 }

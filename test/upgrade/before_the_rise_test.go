@@ -64,6 +64,37 @@ func TestBackup_ofVersion5IsRestoredBeforeTheRise(t *testing.T) {
 	require.Equal(t, api.LandingRebase, linear.Landing)
 }
 
+// The previous release would drop the setting landing, and collect the LFS objects as garbage.
+func TestBackup_withFeaturesOfVersion5IsNotRestoredThroughThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	source := newDataSet(t, testcluster.Start(t, testcluster.Options{NodeCount: 1, ShardCount: 1}))
+	plainStore, store, content := t.TempDir(), t.TempDir(), []byte("content")
+	pointer := testcluster.NewLFSPointer(content)
+	source.node.CreateRepository("plain/app")
+	require.NoError(t, source.runBackupCommand("create", plainStore))
+	source.node.CreateRepository("team/models")
+	require.NoError(t, source.node.TryUploadLFSObject("team/models", pointer, content))
+	source.node.Call(http.MethodPost, "/v1/repos", api.CreateRequest{Name: "team/linear", Landing: api.LandingRebase}, nil)
+	require.NoError(t, source.runBackupCommand("create", store))
+	source.cluster.KillAll()
+
+	d := startRelease(t, testcluster.PreviousRelease, testcluster.Options{NodeCount: 1, ShardCount: 1})
+	require.NoError(t, d.runBackupCommand("restore", plainStore))
+	require.ErrorContains(t, d.runBackupCommand("restore", store), "format version 2")
+	d.node.Command[0] = testcluster.GetExecutable(t) // It selects the command line. The node keeps running.
+	require.NoError(t, d.runBackupCommand("restore", store, "plain", "--as", "copy"))
+	for _, name := range []string{"team/models", "team/linear"} {
+		require.ErrorContains(t, d.runBackupCommand("restore", store, name), "requires cluster version 5")
+		require.Equal(t, http.StatusNotFound, d.node.Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
+	}
+
+	restartWithCurrentBinary(d)
+	require.NoError(t, d.runBackupCommand("restore", store, "team"))
+	downloaded, err := d.node.TryDownloadLFSObject("team/models", pointer)
+	require.NoError(t, err)
+	require.Equal(t, content, downloaded)
+}
+
 // A node that was no voter at the crash only delays the rise, and returns with a directory of the old version.
 // The shards wait for one that was a voter, until it is removed.
 func TestUpgrade_afterACrashWithANodeThatStaysDown(t *testing.T) {

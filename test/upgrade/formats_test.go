@@ -30,7 +30,9 @@ var version4Formats = []string{
 	"table D", "table L", "separate ref credit", "dropped target", "removed ids", "extent file with id", "expected id",
 }
 
-var version5Formats = []string{"table A", "table S", "root id", "adoptions", "landing setting", "verified extent file"}
+var version5Formats = []string{
+	"table A", "table S", "table U", "table W", "root id", "adoptions", "landing setting", "LFS setting", "default max_forks", "live index", "verified extent file",
+}
 
 // expectedFormats lists what the data set of each release must contain.
 var expectedFormats = map[string][]string{
@@ -109,7 +111,7 @@ func (s formatSet) addCatalog(rows catalog.Store) {
 	for _, row := range rows.Scan("i", "i") {
 		s.addIdempotencyRecord(row)
 	}
-	for _, table := range []string{"A", "D", "L", "P", "R", "S", "d", "j", "m", "y", "z"} {
+	for _, table := range []string{"A", "D", "L", "P", "R", "S", "U", "W", "d", "j", "m", "y", "z"} {
 		s.addIf(len(maps.Collect(rows.Scan(table, table))) > 0, "table "+table)
 	}
 	stored := catalog.New(rows, 0, nil)
@@ -138,6 +140,9 @@ func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *mod
 	s.addIf(!record.RootID.IsZero(), "root id")
 	s.addIf(state.Adoptions != 0, "adoptions")
 	s.addIf(state.Landing != model.LandingUnset, "landing setting")
+	s.addIf(state.LFSMode != model.LFSUnset, "LFS setting")
+	s.addIf(record.HasDefaultMaxForks, "default max_forks")
+	s.addIf(record.LiveIndex > 0, "live index")
 	s.addIf(record.HasClonedTips, "cloned tips")
 	s.addIf(state.FirstRewindSeq > 0, "first rewind")
 	s.addIf(!state.Collected.IsZero(), "collected versions")

@@ -113,7 +113,7 @@ func writeVersion5Formats(d *dataSet, namespace string) {
 
 func TestScenarios_ofVersions4And5(t *testing.T) {
 	t.Parallel()
-	d := runScenarios(t, slices.Concat(version4Scenarios, []scenario{writeVersion5Formats})...)
+	d := runScenarios(t, slices.Concat(version4Scenarios, []scenario{writeVersion5Formats, sendVersion5Requests})...)
 	d.cluster.KillAll()
 	require.Subset(t, listStoredFormats(t, d.cluster), version5Formats)
 }

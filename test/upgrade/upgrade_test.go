@@ -128,8 +128,9 @@ func emptyNode(cluster *testcluster.Cluster, node *testcluster.Node) {
 }
 
 // modifyAndCollect checks that the upgraded data accepts pushes, forks and compaction, can be
-// copied to an empty node, and leaves no file once it is deleted.
+// copied to an empty node, and leaves no file and no usage once it is deleted.
 func modifyAndCollect(d *dataSet) {
+	d.requireUsageOfListedRepositories()
 	d.restoreBackups()
 	for index, stored := range d.listRepositories() {
 		if stored.ReadOnly {
@@ -162,6 +163,7 @@ func modifyAndCollect(d *dataSet) {
 	emptyNode(d.cluster, d.cluster.Nodes[1])
 	d.verify(d.cluster.Nodes...)
 
+	namespaces := d.requireUsageOfListedRepositories()
 	var list api.RepositoryList
 	d.node.Call(http.MethodGet, "/v1/repos?limit=1000", nil, &list)
 	for _, listed := range list.Repos {
@@ -179,6 +181,7 @@ func modifyAndCollect(d *dataSet) {
 	}
 	d.waitWithCheckpoints(func() error { return checkRemoval("repos") })
 	testcluster.WaitUntil(d.t, func() error { return checkRemoval("blobs") })
+	d.waitForZeroUsage(namespaces...)
 }
 
 // startUpgradedCluster starts this checkout on every node of a stopped cluster, and verifies d.

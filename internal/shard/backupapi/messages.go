@@ -23,6 +23,8 @@ const (
 	ReleaseOperation = "release-import"
 	// DescribeAncestorOperation is status.Invalid before cluster version 4.
 	DescribeAncestorOperation = "describe-ancestor"
+	// RequireVersion5Operation is status.Invalid before cluster version 5, also for a gateway that does not know it.
+	RequireVersion5Operation = "require-version-5"
 )
 
 // The methods that a shard's leader serves. Each is safe to repeat.

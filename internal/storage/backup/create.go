@@ -235,6 +235,7 @@ func (c *creation) recordResult(records *tableWriter, result copyResult) error {
 	stored := result.repository.SelectBackedUpFields()
 	stored.CopySources, stored.RootID = result.sources, result.repository.GetRootID()
 	c.manifest.RepositoryCount++
+	c.manifest.needsClusterVersion5 = c.manifest.needsClusterVersion5 || stored.CheckVersion4Restore() != nil
 	return records.addEntry(stored.Name, encodeValue(&stored))
 }
 

@@ -121,6 +121,8 @@ type manifest struct {
 	RevokedTokens []model.TokenID `msg:"v,omitempty"`
 	// SalvagedNode is the name of the node from whose directory Salvage has written the backup, or empty.
 	SalvagedNode string `msg:"N,omitempty"`
+	// needsClusterVersion5 selects the version that writeManifest writes.
+	needsClusterVersion5 bool `msg:"-"`
 }
 
 // makeLayerKey sorts the versions of a repository by their sequence numbers.

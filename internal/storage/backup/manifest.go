@@ -16,11 +16,13 @@ import (
 	"gitfleet/internal/storage/objectstore"
 )
 
-// A stored manifest is manifestSignature, formatVersion, the compressed value, and the SHA-256 of those.
+// A stored manifest is manifestSignature, a format version, the compressed value, and the SHA-256 of those.
 // The version also covers every block that the manifest leads to.
 const (
 	manifestSignature = "GFBK"
-	formatVersion     = 1
+	minFormatVersion  = 1
+	// maxFormatVersion differs only in having a record that the commands of the earlier releases would restore incompletely.
+	maxFormatVersion = 2
 )
 
 // The values of Summary.Status.
@@ -79,7 +81,11 @@ func (m *manifest) getSummary(id string) *Summary {
 }
 
 func writeManifest(ctx context.Context, store objectstore.Store, name string, m *manifest) error {
-	data := getCompressor().EncodeAll(encodeValue(m), append([]byte(manifestSignature), formatVersion))
+	version := byte(minFormatVersion)
+	if m.needsClusterVersion5 {
+		version = maxFormatVersion
+	}
+	data := getCompressor().EncodeAll(encodeValue(m), append([]byte(manifestSignature), version))
 	checksum := sha256.Sum256(data)
 	if err := store.Put(ctx, name, append(data, checksum[:]...)); err != nil {
 		return err
@@ -97,8 +103,8 @@ func readManifest(ctx context.Context, store objectstore.Store, name string) (*m
 	if end <= len(manifestSignature) || !bytes.HasPrefix(data, []byte(manifestSignature)) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
 		return nil, fmt.Errorf("%w: %s does not match its checksum", errDamaged, name)
 	}
-	if version := data[len(manifestSignature)]; version != formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected %d: use the release that wrote it", name, version, formatVersion)
+	if version := data[len(manifestSignature)]; version < minFormatVersion || version > maxFormatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d to %d: use the release that wrote it", name, version, minFormatVersion, maxFormatVersion)
 	}
 	return decodeValue[manifest](getDecompressor().DecodeAll(data[len(manifestSignature)+1:end], nil))
 }

@@ -285,6 +285,9 @@ func (r *restoration) importRepository(ctx context.Context, call *backupapi.Begi
 	var published *model.Repository
 	var copySources []model.CopySource
 	if source != nil {
+		if err := r.checkClusterVersion(ctx, source); err != nil {
+			return id, err
+		}
 		if published, err = r.translateRecord(ctx, *source, call.Name); err != nil {
 			return id, err
 		}
@@ -317,6 +320,19 @@ func (r *restoration) importRepository(ctx context.Context, call *backupapi.Begi
 		id = holder.State.ID
 	}
 	return id, err
+}
+
+// checkClusterVersion asks before the import, because a gateway of the previous release would accept any record.
+func (r *restoration) checkClusterVersion(ctx context.Context, record *model.Repository) error {
+	refusal := record.CheckVersion4Restore()
+	if refusal == nil {
+		return nil
+	}
+	_, err := callWithRetries(ctx, r.cluster, backupapi.RequireVersion5Operation, backupapi.Empty{})
+	if client.GetCode(err) == client.CodeInvalid {
+		return clusterError{refusal}
+	}
+	return err
 }
 
 // translateRecord imports the parent and the ancestors of record, and returns it with their new ids.

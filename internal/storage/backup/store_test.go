@@ -232,7 +232,7 @@ func TestManifest_ofUnknownContentProtectsEveryBundle(t *testing.T) {
 		require.ErrorIs(t, err, errDamaged)
 		content[index] ^= 1
 	}
-	content[len(manifestSignature)]++
+	content[len(manifestSignature)] = maxFormatVersion + 1
 	deletion, err := Delete(t.Context(), store, DeleteOptions{ID: first.ID})
 	require.NoError(t, err)
 	require.Zero(t, deletion.FreedBytes)
@@ -241,7 +241,7 @@ func TestManifest_ofUnknownContentProtectsEveryBundle(t *testing.T) {
 	checksum := sha256.Sum256(content[:len(content)-sha256.Size])
 	copy(content[len(content)-sha256.Size:], checksum[:])
 	_, err = Delete(t.Context(), store, DeleteOptions{KeptCount: 1})
-	require.ErrorContains(t, err, "has format version 2")
+	require.ErrorContains(t, err, "has format version 3")
 	require.Len(t, store.contents, 3)
 }
 
