@@ -29,7 +29,8 @@ type exclusiveWorkers struct {
 	supervisor *supervisor
 	settings   settings
 	// maxCount bounds the processes. It is at least the sum of the capacities of the call queues.
-	maxCount int
+	maxCount      int
+	keepsPriority bool
 
 	mutex sync.Mutex
 	idle  []*idleWorker // in order of last use
@@ -88,7 +89,10 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	}
 	exclusiveJobs.Inc()
 	initialCPUTime := threads.ReadCPUTime(acquiredProcess.getPID())
-	endPriority := acquiredProcess.beginCallPriority(isElastic || chosen.isBackground, hasBacklog(chosen.queue))
+	endPriority := func() {}
+	if !e.keepsPriority {
+		endPriority = acquiredProcess.beginCallPriority(isElastic || chosen.isBackground, hasBacklog(chosen.queue))
+	}
 	acquired.process, acquired.release = acquiredProcess, func(isFinished bool) {
 		endPriority()
 		chargeCall(chosen.key, threads.ReadCPUTime(acquiredProcess.getPID())-initialCPUTime)

@@ -39,6 +39,9 @@ type Config struct {
 	ActorsPerWorker int
 	// Cgroups is nil to run on byte budgets alone.
 	Cgroups *cgroup.Hierarchy
+	// KeepsPriority leaves exclusive workers at the priority of the node. It is for tests that share cores
+	// with other tests, which would starve those workers. See journal/design/flaky-tests.md.
+	KeepsPriority bool
 }
 
 // Pool is the set of a node's workers. It is safe for concurrent use.
@@ -72,7 +75,7 @@ func NewPool(config Config) (*Pool, error) {
 		queues:     newExclusiveQueues(config.Counts.longCalls),
 		moved:      newMovedActors(),
 	}
-	p.exclusive = &exclusiveWorkers{supervisor: p.supervisor, settings: base, maxCount: config.Counts.Exclusive}
+	p.exclusive = &exclusiveWorkers{supervisor: p.supervisor, settings: base, maxCount: config.Counts.Exclusive, keepsPriority: config.KeepsPriority}
 	p.exclusive.settings.Exclusive, p.exclusive.settings.MaxActors = true, 0
 
 	if config.Counts.Dedicated > 0 {

@@ -139,6 +139,7 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 	chunks.RegisterWorkerMethods(n.workerMux)
 	workers, err := worker.NewPool(worker.Config{
 		DataDirectory: n.directory, ExtentDirectories: chunks.GetWriterDirectories(), Mux: n.workerMux, Counts: worker.ComputeCounts(8<<30, 2, 1, 0),
+		KeepsPriority: true,
 	})
 	require.NoError(t, err)
 	disk := diskspace.NewMonitor(n.directory)

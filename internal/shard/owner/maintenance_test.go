@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/cluster/transport/transporttest"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/owner/fork"
@@ -29,6 +30,10 @@ import (
 func TestMain(m *testing.M) {
 	maxInheritedGrowthBytes, maxInheritedRefBytes = testGrowthBytes, testInheritedRefBytes
 	worker.RunIfRequested()
+	// All nodes share the limiter of this process. At this size, the load of one test neither delays nor refuses the requests of another.
+	const limiterCPUCount = 4096
+	sharedLimiter := limiter.New(limiterCPUCount, func() time.Duration { return 0 })
+	limiter.Get = func() *limiter.Limiter { return sharedLimiter }
 	leaktest.RunTests(m)
 }
 
