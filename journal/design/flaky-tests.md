@@ -86,3 +86,23 @@ One assertion failed: the connection probe took a handshake that had been queued
 The process of `gateway/admission` ended without a message, probably because of the injected `ptrace` stops.
 
 The two open failures on starved cores are gone: the firewall test passed 10 of 10 runs on one core, and the fan-out test 6 of 6.
+
+## Tests that slowed each other
+
+With the race detector, `internal/shard/owner` took 8 minutes in CI. Tests that take 2 to 10 s alone took 116 to 196 s beside the others on loaded cores,
+which is the range of their 2-minute timeouts. In that state [the node killed its workers](../bugs/slow-node-kills-worker.md).
+
+| Suspect | Evidence | Change |
+| --- | --- | --- |
+| All nodes of the process share one limiter | One of four running tests waited there in a goroutine dump. It can also refuse a request because of another test's load | The package's limiter has 4,096 CPUs |
+| Exclusive workers run below the priority of every other test | Beside busy loops, one test took 101 s instead of 12 | The fixture sets `worker.Config.KeepsPriority` |
+| `gittest.PackBuilder` took its deflaters from a `sync.Pool`, which drops a quarter of its items under the race detector | 69% of the CPU samples were outside Go code. Each new deflater allocates a megabyte | A free list. The packs are the same |
+
+The first two changes remove ways to fail, but gained no measurable time: the package took 122 s before and 128 s after, under different loads.
+The third was the cause. Five of the slowest tests together took 45 s of CPU time before it and 16 s after, in one run each.
+
+## Status 429 in the fault harness
+
+During a partial failure, a healthy node may refuse a request for overload, and must fail no other. The harness exempted Git's 429 but not that of LFS.
+Exempting every 429 would have hidden faults, because LFS also gives that status to unavailable shards and unknown outcomes.
+Its error body now has the `reason`, and only `overloaded` is exempt.

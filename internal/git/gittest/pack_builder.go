@@ -1,8 +1,11 @@
 package gittest
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"github.com/klauspost/compress/zlib"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
@@ -28,7 +31,32 @@ func ComputeID(objectType object.Type, content []byte) object.ID {
 func (b *PackBuilder) AddEntry(header pack.EntryHeader, data []byte) {
 	b.count++
 	b.lastOffset = len(b.entries)
-	b.entries = pack.AppendEntry(b.entries, header, data)
+	header.DataSize = int64(len(data))
+	b.entries = appendDeflated(pack.AppendEntryHeader(b.entries, header), data)
+}
+
+// idleDeflaters is no sync.Pool, because that drops a quarter of its items under the race detector.
+// A new deflater allocates a megabyte, and resetting its shadow memory stalls every thread of the test.
+var idleDeflaters = make(chan *zlib.Writer, 16)
+
+// appendDeflated appends the stream that pack.Deflate writes for data.
+func appendDeflated(buffer, data []byte) []byte {
+	var deflater *zlib.Writer
+	select {
+	case deflater = <-idleDeflaters:
+	default:
+		deflater = zlib.NewWriter(nil)
+	}
+	output := bytes.NewBuffer(buffer)
+	deflater.Reset(output)
+	_, _ = deflater.Write(data) // A bytes.Buffer accepts every write.
+	_ = deflater.Close()
+	deflater.Reset(nil) // An idle deflater must not retain output.
+	select {
+	case idleDeflaters <- deflater:
+	default:
+	}
+	return output.Bytes()
 }
 
 // AddObject appends a whole object and returns its id.
@@ -37,7 +65,7 @@ func (b *PackBuilder) AddObject(objectType object.Type, content []byte) object.I
 	return ComputeID(objectType, content)
 }
 
-// AddUncompressedObject is AddObject for less than 64 KiB of content. It is much faster under the race detector.
+// AddUncompressedObject is AddObject for less than 64 KiB of content.
 func (b *PackBuilder) AddUncompressedObject(objectType object.Type, content []byte) object.ID {
 	b.count, b.lastOffset = b.count+1, len(b.entries)
 	b.entries = pack.AppendUncompressedEntry(b.entries, pack.EntryHeader{Kind: pack.Kind(objectType)}, content)
