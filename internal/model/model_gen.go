@@ -3342,6 +3342,140 @@ func (z *LandingOptions) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LaterVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.SizeBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Extents == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.DefaultBranch == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "l"
+		o = append(o, 0xa1, 0x6c)
+		o, err = z.Layer.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Layer")
+			return
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "z"
+			o = append(o, 0xa1, 0x7a)
+			o = msgp.AppendInt64(o, z.SizeBytes)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "a"
+			o = append(o, 0xa1, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+			for za0001 := range z.Extents {
+				o, err = z.Extents[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "b"
+			o = append(o, 0xa1, 0x62)
+			o = msgp.AppendString(o, z.DefaultBranch)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LaterVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "l":
+			bts, err = z.Layer.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layer")
+				return
+			}
+		case "z":
+			z.SizeBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SizeBytes")
+				return
+			}
+		case "a":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Extents")
+				return
+			}
+			if cap(z.Extents) >= int(zb0002) {
+				z.Extents = (z.Extents)[:zb0002]
+			} else {
+				z.Extents = make([]Extent, zb0002)
+			}
+			for za0001 := range z.Extents {
+				bts, err = z.Extents[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0001)
+					return
+				}
+			}
+		case "b":
+			z.DefaultBranch, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DefaultBranch")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LaterVersion) Msgsize() (s int) {
+	s = 1 + 2 + z.Layer.Msgsize() + 2 + msgp.Int64Size + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Extents {
+		s += z.Extents[za0001].Msgsize()
+	}
+	s += 2 + msgp.StringPrefixSize + len(z.DefaultBranch)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LayerID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields

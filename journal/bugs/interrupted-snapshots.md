@@ -19,4 +19,4 @@ In another run both peers were killed after 10 of 24 databases, and all 24 repos
 
 **Not solvable:** If the disk cannot hold the old pages and the new ones, the replica either gives up the old ones or never catches up, and it cannot know
 whether its peers will be lost. So below 544 MiB free, or after deltas have filled the disk, it replaces the files.
-`TestCopyDatabases_keepsNoSecondCopyOfAPrunedDatabaseAtMinForWrites` has the expected failure.
+`TestCopyDatabases_keepsNoSecondCopyOfAPrunedDatabaseAtMinForWrites` has the expected failure. A forced recovery then [uses the later versions](database-ahead-of-log.md#the-catalog-advances-to-the-database).

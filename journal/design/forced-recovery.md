@@ -78,6 +78,6 @@ commit that was advertised before it and dropped by it. Only such a commit is ex
 
 - A fork of a dropped version works for as long as its layers are cached, and accepts pushes meanwhile.
 - A database that is ahead in a dropped history cannot be rewound once it has pruned the recovered
-  version or any event. Its repository then fails, unless [another replica has that version](../bugs/database-ahead-of-log.md).
+  version. Another replica supplies that version, or [the catalog advances to the database](../bugs/database-ahead-of-log.md#the-catalog-advances-to-the-database).
 - The pin of a dropped fork on a parent in an intact shard is left to the periodic check, which visits
   32 pins every 30 s. That delays only the collection of the parent.

@@ -159,6 +159,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		return Outcome{Err: c.cancelFork(*command.CancelFork)}
 	case command.Derive != nil:
 		return Outcome{Err: c.recordTokenIssuance(command.Derive)}
+	case command.SkipEffects != nil:
+		return Outcome{Err: c.skipEffects(command.SkipEffects, command.Time)}
 	case command.Resolve != nil:
 		return c.resolveAttempt(*command.Resolve)
 	case command.PutIdempotencyRecord != nil:

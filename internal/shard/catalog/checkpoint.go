@@ -83,7 +83,8 @@ func (c *Catalog) FinishCheckpoint(checkpoint *Checkpoint) {
 	maps.DeleteFunc(c.unpinned, func(_ model.RepoID, index uint64) bool { return index <= c.captured })
 	c.released = c.released[len(checkpoint.Released):]
 	for _, update := range checkpoint.Databases {
-		logged, appliedCount := c.effects[update.Repo], len(update.Effects.Indexes)
+		logged := c.effects[update.Repo] // After SkipEffects, it has none of the effects of update.
+		appliedCount := logged.CountThrough(update.Effects.FirstSeq - 1 + uint64(len(update.Effects.Indexes)))
 		if len(logged.Indexes) <= appliedCount {
 			delete(c.effects, update.Repo)
 			continue

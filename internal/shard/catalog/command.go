@@ -105,6 +105,8 @@ type Command struct {
 	MarkGarbage *model.RepoID `msg:"hm,omitempty"`
 	// MarkLostLayers sets the LostLayer of each fork. It needs cluster version 4.
 	MarkLostLayers []LostLayer `msg:"hl,omitempty"`
+	// SkipEffects needs cluster version 5.
+	SkipEffects *SkipEffects `msg:"se,omitempty"`
 	// AddClonedTips needs cluster version 3.
 	AddClonedTips *ClonedTips `msg:"ct,omitempty"`
 	// PutIdempotencyRecord is recorded under Idempotency and Attempts.
@@ -173,6 +175,12 @@ type Pin struct {
 type LostLayer struct {
 	Fork  model.RepoID  `msg:"f"`
 	Layer model.LayerID `msg:"l"`
+}
+
+// SkipEffects advances a repository from ExpectedSeq to Version, whose effects are not in the log.
+type SkipEffects struct {
+	ExpectedSeq uint64             `msg:"s"`
+	Version     model.LaterVersion `msg:"v"`
 }
 
 // FinishFork makes a pending fork live. With Effect, that is its first effect.

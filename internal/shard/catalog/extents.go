@@ -59,9 +59,14 @@ func (c *Catalog) ListExtents(after ExtentKey, limit int) (extents []PublishedEx
 	return extents
 }
 
-// IsGarbage reports whether the extent's stage is closed and the extent is not published, which is final.
+// IsGarbage reports whether the extent's stage is closed and the extent is not published. Only SkipEffects can publish it then.
 func (c *Catalog) IsGarbage(key ExtentKey) bool {
-	return c.IsStageClosed(key.Extent.UploadID().Index) && getRow[extentRow](&c.overlay, makeExtentKey(key.Repo, key.Extent)) == nil
+	return c.IsStageClosed(key.Extent.UploadID().Index) && !c.IsPublished(key)
+}
+
+// IsPublished reports whether some retained version has the extent.
+func (c *Catalog) IsPublished(key ExtentKey) bool {
+	return getRow[extentRow](&c.overlay, makeExtentKey(key.Repo, key.Extent)) != nil
 }
 
 // IsStageClosed reports whether the applied log has opened and closed the stage at index.
@@ -118,5 +123,5 @@ func (c *Catalog) ListStages() map[uint64]uint64 {
 // RequiresExtents reports whether the command adds to the extents that each replica must hold.
 func (c *Command) RequiresExtents() bool {
 	effect := c.GetEffect()
-	return len(c.ClearLost) > 0 || effect != nil && len(effect.Change.AddedExtents) > 0
+	return len(c.ClearLost) > 0 || c.SkipEffects != nil || effect != nil && len(effect.Change.AddedExtents) > 0
 }

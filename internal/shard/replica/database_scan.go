@@ -62,9 +62,9 @@ func (r *Replica) startDatabaseScans() {
 // scanDatabases copies the databases that are missing, behind the catalog or in a dropped history. It then erases the
 // collected objects whose pins were removed by entries that a snapshot skipped.
 func (r *Replica) scanDatabases() error {
-	var epoch model.RecoveryEpoch
+	var historyChangeIndex uint64
 	scanned, err := QueryCatalog(r, func(c *catalog.Catalog) *catalog.Catalog {
-		epoch = c.GetPinRebuild().Epoch
+		historyChangeIndex = r.historyChangeIndex
 		return c
 	})
 	if err != nil {
@@ -79,7 +79,7 @@ func (r *Replica) scanDatabases() error {
 		err = cmp.Or(err, r.scanDatabasePage(&cursor))
 	}
 	r.mutex.Lock()
-	isCurrent := r.catalog == scanned && r.catalog.GetPinRebuild().Epoch == epoch
+	isCurrent := r.catalog == scanned && r.historyChangeIndex == historyChangeIndex
 	if isCurrent && err == nil {
 		r.databaseScan = databaseScanState{}
 	} else if isCurrent {

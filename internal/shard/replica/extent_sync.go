@@ -132,12 +132,14 @@ func (r *Replica) scanExtents() error {
 	if err != nil {
 		return err
 	}
+	r.mutex.RLock()
 	for id := range unpublished {
-		// Only a stage that was closed before the first page can have left garbage.
-		if stage := id.UploadID().Index; stage <= appliedIndex && openStages[stage] == 0 {
+		// Only a stage that was closed before the first page can have left garbage, and SkipEffects can have published that since.
+		if stage := id.UploadID().Index; stage <= appliedIndex && openStages[stage] == 0 && r.historyChangeIndex <= appliedIndex {
 			r.config.Extents.Retire(id)
 		}
 	}
+	r.mutex.RUnlock()
 	r.extents.mutex.Lock()
 	r.extents.scanned = scanned
 	r.extents.mutex.Unlock()

@@ -5,7 +5,9 @@ import (
 	"sync"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/repodb"
 )
 
 // ListLostDatabases returns the repositories whose database lacks the current version, also after an attempt to copy it.
@@ -29,4 +31,21 @@ func (r *Replica) ListLostDatabases(ctx context.Context) (ids []model.RepoID, er
 		err = ctx.Err()
 	}
 	return ids, err
+}
+
+// IsDatabaseAhead reports whether the local database has an effect after version.Seq.
+func (r *Replica) IsDatabaseAhead(version model.LayerID) bool {
+	return repodb.IsAhead(r.config.DataDirectory, version)
+}
+
+// CanPublish reports whether the extent is published, or has a local file. That file may be retired, which its publication cancels.
+func (r *Replica) CanPublish(key catalog.ExtentKey) bool {
+	if isPublished, _ := QueryCatalog(r, func(c *catalog.Catalog) bool { return c.IsPublished(key) }); isPublished {
+		return true
+	}
+	file, err := r.config.Extents.Acquire(key.Extent)
+	if err == nil {
+		file.Release()
+	}
+	return err == nil
 }

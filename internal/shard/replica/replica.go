@@ -63,8 +63,9 @@ type Replica struct {
 	repairs          singleflight.Group
 	checkpointSignal wait.Task
 
-	// databaseScan is guarded by mutex.
+	// databaseScan is guarded by mutex. So is historyChangeIndex, the last entry that made an earlier scan invalid.
 	databaseScan       databaseScanState
+	historyChangeIndex uint64
 	databaseScanSignal wait.Task
 
 	// fetchMutex is held during FetchSnapshot. fetchEndTime is zero unless a fetch may have left files.
@@ -201,9 +202,15 @@ func (r *Replica) Apply(index uint64, data []byte) any {
 	defer r.mutex.Unlock()
 	previousEpoch := r.catalog.GetPinRebuild().Epoch
 	outcome := r.catalog.Apply(index, command)
-	if r.catalog.GetPinRebuild().Epoch != previousEpoch { // See checkRecoveredHistory.
-		r.databaseScan = databaseScanState{isIncomplete: true}
+	skipsEffects := command != nil && command.SkipEffects != nil && outcome.Err == nil
+	if skipsEffects || r.catalog.GetPinRebuild().Epoch != previousEpoch { // See checkRecoveredHistory.
+		r.databaseScan, r.historyChangeIndex = databaseScanState{isIncomplete: true}, index
 		r.databaseScanSignal.Notify()
+	}
+	if skipsEffects { // Its extents were garbage until now.
+		for _, extent := range command.SkipEffects.Version.Extents {
+			r.config.Extents.CancelRetirement(extent.ID)
+		}
 	}
 	if command != nil && command.RequiresExtents() {
 		r.extentChangeIndex = index

@@ -29,6 +29,10 @@ func (s *Store) readRows(ctx context.Context, request *chunkcache.RowsRequest) (
 		})
 	}
 	if seq-logged.FirstSeq >= uint64(len(logged.Indexes)) {
+		// The database can be ahead of the log. The checksum of each chunk covers the extent's id.
+		if data, err := repodb.ReadChunks(s.config.DataDirectory, extent, request.Start, request.End); err == nil {
+			return &chunkcache.RowsResponse{Data: data}, nil
+		}
 		return nil, status.Errorf(status.Unavailable, "the replica has not applied seq %d of repository %s", seq, extent.Repo)
 	}
 	content, err := s.readLoggedRows(ctx, &actorapi.LoggedRowsRequest{Extent: extent, Index: logged.Indexes[seq-logged.FirstSeq]})

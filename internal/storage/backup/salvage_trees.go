@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"runtime"
 
@@ -22,7 +21,7 @@ const (
 )
 
 // findMissingEntry returns an object that a tree in layerIDs[firstChecked:] names and that none of layerIDs has, or zero.
-// layerIDs is oldest first. An index does not list the objects that its trees take from older packs, so each tree is read.
+// layerIDs is oldest first.
 func (v *refVerifier) findMissingEntry(ctx context.Context, format object.Format, layerIDs []model.LayerID, firstChecked int) (missing object.ID, _ error) {
 	contents, _ := lru.New[block, []byte](maxCachedPackBlocks) // Fails only for a size below 1.
 	var packs []*odb.Pack
@@ -45,32 +44,7 @@ func (v *refVerifier) findMissingEntry(ctx context.Context, format object.Format
 	}
 	store := odb.NewStore(format, odb.NewCache(treeCacheBytes, ""), packs)
 	defer runtime.KeepAlive(store) // See mapIndex.
-	for number := firstPack; number < len(packs); number++ {
-		for position := range packs[number].Index.Len() {
-			if missing, err := findMissingInTree(store, odb.Location{Pack: number, Position: position}); err != nil || !missing.IsZero() {
-				return missing, err
-			}
-		}
-	}
-	return missing, nil
-}
-
-// findMissingInTree returns zero if the object at location is no tree.
-func findMissingInTree(store *odb.Store, location odb.Location) (missing object.ID, _ error) {
-	if store.GetType(location) != object.TypeTree {
-		return missing, nil
-	}
-	content, err := store.Read(location)
-	if err != nil {
-		return missing, fmt.Errorf("read tree %s: %w", store.GetID(location), err)
-	}
-	entries := store.GetFormat().IterateTree(content)
-	for entries.Next() {
-		if _, found := store.FindHash(entries.Entry.Hash); !found && entries.Entry.Mode.GetType() != object.TypeCommit {
-			return entries.Entry.GetID(), nil
-		}
-	}
-	return missing, entries.Err()
+	return store.FindMissingLink(firstPack)
 }
 
 func (v *refVerifier) readIndex(ctx context.Context, repo model.RepoID, stored *storedPart) (*pack.Index, error) {

@@ -50,13 +50,13 @@ func (t *transfer) discardFile() {
 // Concurrent calls share one transfer, and a call resumes a recently failed one.
 // Every failure has the code Unavailable.
 func (s *Store) Pull(ctx context.Context, id model.ExtentID, source model.Extent) error {
-	s.cancelRetirement(id)
+	s.CancelRetirement(id)
 	return s.runTransfer(ctx, id, source, false)
 }
 
 // PullLimited is Pull under the rate limit of RepairLimiter.
 func (s *Store) PullLimited(ctx context.Context, id model.ExtentID, source model.Extent) error {
-	s.cancelRetirement(id)
+	s.CancelRetirement(id)
 	return s.runTransfer(ctx, id, source, true)
 }
 

@@ -42,7 +42,8 @@ func (s *Store) isRetired(id model.ExtentID) bool {
 	return retired
 }
 
-func (s *Store) cancelRetirement(id model.ExtentID) {
+// CancelRetirement reverses Retire, unless the file has been removed.
+func (s *Store) CancelRetirement(id model.ExtentID) {
 	s.namespace.RLock()
 	defer s.namespace.RUnlock()
 	s.mutex.Lock()

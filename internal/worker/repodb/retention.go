@@ -19,6 +19,11 @@ type retentionBounds struct {
 
 const retentionBoundsSize = 16
 
+// getImpliedBounds returns what housekeeping's counts keep of tables at lastSeq.
+func getImpliedBounds(lastSeq uint64) retentionBounds {
+	return retentionBounds{housekeeping.GetOldestCursor(lastSeq), housekeeping.Retention{LastSeq: lastSeq}.GetFirstRecentSeq()}
+}
+
 func (r *reader) readRetentionBounds() (bounds retentionBounds, err error) {
 	err = r.pages.ScanTableFrom(eventsRootPage, 0, func(row *sqlitefile.Row) error {
 		if row.ID != 0 {
@@ -94,7 +99,7 @@ func (db *database) pruneVersions(kept housekeeping.Retention) error {
 
 // pruneEvents deletes the oldest events, and records the bounds that the counts do not imply.
 func (db *database) pruneEvents(update *tableUpdate) error {
-	implied := retentionBounds{housekeeping.GetOldestCursor(update.kept.LastSeq), housekeeping.Retention{LastSeq: update.kept.LastSeq}.GetFirstRecentSeq()}
+	implied := getImpliedBounds(update.kept.LastSeq)
 	if err := db.pruneDroppedTargets(update.firstDroppedSeq); err != nil {
 		return err
 	}
@@ -113,7 +118,7 @@ func (db *database) pruneEvents(update *tableUpdate) error {
 	if err == nil {
 		_, err = db.executeStatement(`DELETE FROM events WHERE seq BETWEEN 1 AND ?`, int64(expiredSeq))
 	}
-	if err == nil && bounds != update.bounds {
+	if err == nil && (bounds != update.bounds || update.isRewound) {
 		fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, bounds.oldestCursor), bounds.firstRecentSeq)
 		_, err = db.executeStatement(`INSERT OR REPLACE INTO events VALUES (0, ?)`, db.appendChecksum(fields, retentionBoundsSize))
 	}

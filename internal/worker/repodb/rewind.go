@@ -58,14 +58,22 @@ func (r *reader) findRewindTarget(seq uint64) (target version, journal [][]byte,
 	if seq >= r.getTableSeq() {
 		return r.tableVersion, r.journal[:seq-r.getTableSeq()], nil
 	}
-	oldestCursor, err := r.findOldestCursor(r.getTableSeq())
-	if err == nil && seq > 0 {
+	if seq > 0 {
 		target, err = r.chooseVersion(seq)
 	}
-	if err != nil || oldestCursor > 0 {
-		return version{}, nil, status.Errorf(status.Corrupt, "the effects after seq %d belong to a dropped history, and that version or its events are pruned", seq)
+	if err != nil {
+		return version{}, nil, status.Errorf(status.Corrupt, "the effects after seq %d belong to a dropped history, and that version is pruned", seq)
 	}
 	return target, nil, nil
+}
+
+// rewind returns the bounds of tables at tableSeq after their rewind to seq. The counts no longer imply what they had pruned.
+func (b retentionBounds) rewind(tableSeq, seq uint64) retentionBounds {
+	implied := getImpliedBounds(tableSeq)
+	if implied.firstRecentSeq <= 1 { // No version was pruned by count.
+		implied.firstRecentSeq = 0
+	}
+	return retentionBounds{min(max(b.oldestCursor, implied.oldestCursor), seq), min(max(b.firstRecentSeq, implied.firstRecentSeq), seq)}
 }
 
 // rewindTables removes whatever the versions after seq have changed.

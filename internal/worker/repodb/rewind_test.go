@@ -48,17 +48,36 @@ func TestCheckpoint_replacesEffectsOfDroppedHistory(t *testing.T) {
 	}
 }
 
-func TestCheckpoint_refusesToRewindAfterPruning(t *testing.T) {
-	for name, test := range map[string]struct{ keptSeq, storedSeq uint64 }{
-		"version": {1, housekeeping.RecentVersionCount + 2},
-		"events":  {housekeeping.RetainedEventCount, housekeeping.RetainedEventCount + 2},
-	} {
-		h := newHistory(t, 1, int(test.storedSeq), 20, 3)
-		require.NoError(t, h.checkpoint(1, test.storedSeq))
-		stored := h.readFile()
-		h.replaceEffects(test.keptSeq)
-		require.Equal(t, status.Corrupt, status.GetCode(h.checkpoint(test.keptSeq+1, test.storedSeq-1)), name)
-		require.True(t, bytes.Equal(stored, h.readFile()), "%s: the refused checkpoint changed the file", name)
+func TestCheckpoint_refusesToRewindToAPrunedVersion(t *testing.T) {
+	const storedSeq = housekeeping.RecentVersionCount + 2
+	h := newHistory(t, 1, storedSeq, 20, 3)
+	require.NoError(t, h.checkpoint(1, storedSeq))
+	stored := h.readFile()
+	h.replaceEffects(1)
+	require.Equal(t, status.Corrupt, status.GetCode(h.checkpoint(2, storedSeq-1)))
+	require.True(t, bytes.Equal(stored, h.readFile()), "the refused checkpoint changed the file")
+}
+
+func TestCheckpoint_rewindsTablesWithPrunedEvents(t *testing.T) {
+	const keptSeq, storedSeq = housekeeping.RetainedEventCount, housekeeping.RetainedEventCount + 8
+	h := newHistory(t, 1, storedSeq, 20, 3)
+	require.NoError(t, h.checkpoint(1, storedSeq))
+	h.replaceEffects(keptSeq)
+	oldestCursor := housekeeping.GetOldestCursor(storedSeq)
+	for _, seq := range []uint64{keptSeq + 1, keptSeq + 2} {
+		require.NoError(t, h.checkpoint(seq, seq))
+		require.NoError(t, Verify(h.directory, h.layers[seq].GetSnapshot(h.repo)))
+		require.NoError(t, h.compareVersion(seq))
+		require.Equal(t, status.Unavailable, status.GetCode(CheckVersions(h.directory, h.layers[keptSeq-10].GetSnapshot(h.repo), nil)))
+
+		var eventCount uint64
+		countEvent := func(model.RefEvent) bool {
+			eventCount++
+			return true
+		}
+		require.NoError(t, ReadEvents(nil, h.directory, h.repo, oldestCursor, seq, countEvent))
+		require.Equal(t, seq-oldestCursor, eventCount)
+		require.Equal(t, status.Invalid, status.GetCode(ReadEvents(nil, h.directory, h.repo, oldestCursor-1, seq, countEvent)))
 	}
 }
 

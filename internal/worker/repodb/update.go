@@ -17,7 +17,7 @@ type tableUpdate struct {
 	effects   [][]byte
 	isRewound bool
 	readRows  RowsReader
-	// hasChunks and bounds describe the tables before the update.
+	// hasChunks and bounds describe the tables before the update, but after a rewind.
 	hasChunks, addsRows bool
 	bounds              retentionBounds
 	// firstCursor is the result of findFirstCursor before the update, and hasSurplusEvents is set if that is not the oldest cursor.
@@ -72,6 +72,9 @@ func (u *tableUpdate) readStoredState(r *reader, request *actorapi.CheckpointReq
 	}
 	if err == nil {
 		u.bounds, err = r.readRetentionBounds()
+	}
+	if seq := u.version.Summary.Seq; seq < r.getTableSeq() {
+		u.bounds, u.firstCursor = u.bounds.rewind(r.getTableSeq(), seq), min(u.firstCursor, seq)
 	}
 	if err == nil && request.Collected.End > 0 {
 		var storedSeqs []uint64

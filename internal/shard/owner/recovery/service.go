@@ -2,6 +2,8 @@
 package recovery
 
 import (
+	"sync"
+
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/owner/extents"
 	"gitfleet/internal/shard/owner/fork"
@@ -23,6 +25,8 @@ type Service struct {
 type Leader struct {
 	kernel.Leader
 	service *Service
+	// databaseRecoveryMutex is held during recoverLostDatabases for the shard.
+	databaseRecoveryMutex *sync.Mutex
 }
 
 // NewService adds the feature to node.
@@ -31,7 +35,8 @@ func NewService(node *kernel.Node, extents *extents.Service, fork *fork.Service)
 	s.revocationSweep, s.claimSweep, s.awaitSweep = newSharedSweep[[]model.TokenID](), newSharedSweep[struct{}](), newSharedSweep[struct{}]()
 	s.Feature = kernel.AddFeature(node, func(shard *kernel.Shard) func(kernel.Leader) Leader {
 		shard.AddTask(func() { s.startPinRebuild(shard) })
-		return func(l kernel.Leader) Leader { return Leader{l, s} }
+		databaseRecoveryMutex := new(sync.Mutex)
+		return func(l kernel.Leader) Leader { return Leader{l, s, databaseRecoveryMutex} }
 	})
 	return s
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // ListUnreadableRepositories returns the names of the live repositories of shard that have lost a pack, or whose
-// database no replica has in the version at which a forced recovery has ended the log.
+// database no replica has in the version at which a forced recovery has ended the log. It first repeats recoverLostDatabases.
 func (s *Service) ListUnreadableRepositories(ctx context.Context, shard model.ShardID) (names []string, err error) {
 	l, err := s.GetShardLeader(shard)
 	if err != nil {
@@ -17,7 +17,7 @@ func (s *Service) ListUnreadableRepositories(ctx context.Context, shard model.Sh
 	}
 	var ids []model.RepoID
 	if model.GetRecoveryEpoch(l.Term) > 0 {
-		if ids, err = l.Replica.ListLostDatabases(ctx); err != nil {
+		if ids, err = l.recoverLostDatabases(ctx); err != nil {
 			return nil, err
 		}
 	}
