@@ -23,3 +23,9 @@ Also rejected: keeping the broken fork with a warning, because `backup verify` w
 An index does not name the blobs and subtrees that its trees take from older packs, so a fork that had merged a file from a branch which its ancestor later
 collected passed the check. The salvage now opens the lineage in the store as an object database, and reads each tree of the layers that follow the replaced ancestor.
 The ancestor's own trees are skipped, so the cost follows the fork's size. `TestSalvage_omitsAForkWithAFileThatTheLaterAncestorLacks` failed before.
+
+## LFS objects of a replaced ancestor
+
+A fork can point to an LFS object that only its ancestor stored. If the later version had collected it, the salvage exited with 0, and the restored fork could not be checked out.
+The salvage now reads the pointers of the same layers, names a missing object as damage, and exits with 1. It keeps the fork, unlike for a missing blob: the history can be cloned,
+an upload repairs it, and a pointer may never have had an object. Test: `TestSalvage_namesAnLFSObjectThatTheLaterAncestorLacks`.

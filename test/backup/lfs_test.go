@@ -75,3 +75,29 @@ func TestSalvage_hasTheLFSObjectsAndTheirRestriction(t *testing.T) {
 	_, err = target.Nodes[0].TryDownloadLFSObject("team/task", hidden)
 	require.ErrorContains(t, err, fmt.Sprint(http.StatusNotFound))
 }
+
+func TestSalvage_namesAnLFSObjectThatTheLaterAncestorLacks(t *testing.T) {
+	t.Parallel()
+	f, tree := startSalvageFixture(t, 4, 8, "--lfs-protection=0s"), testcluster.NewWorkTree(t)
+	f.WaitUntilBalanced()
+	f.Nodes[0].CreateRepository("team/baseline")
+	f.pushFile(tree, "team/baseline", inlineBytes)
+	content := []byte("only the fork points to this object")
+	pointer := testcluster.NewLFSPointer(content)
+	require.NoError(t, f.Nodes[0].TryUploadLFSObject("team/baseline", pointer, content))
+	fork, forkNode := f.forkOntoOtherNode("team/baseline")
+	forkTree := testcluster.CloneWorkTree(t, f.getRemote(fork))
+	forkCommit := forkTree.CommitFile("weights", pointer.Encode())
+	forkTree.RunGit("push", "origin", "HEAD")
+	forkNode.Kill()
+	forkDisk := forkNode.CopyData()
+	forkNode.Start()
+
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), fork))
+	f.pruneNow("team/baseline")
+	f.createBackup(f.admin)
+	_, err := f.salvageDirectory(forkDisk)
+	require.ErrorContains(t, err, fork+" points to the LFS object "+pointer.OID.String())
+	f.restoreVerified(f, fork, "run/salvaged")
+	require.Contains(t, f.listRefs("run/salvaged"), forkCommit)
+}

@@ -22,8 +22,8 @@ import (
 )
 
 // startSalvageFixture is startFixture with a checkpoint after each MiB of the log.
-func startSalvageFixture(t *testing.T, nodeCount, shardCount int) *fixture {
-	options := testcluster.Options{NodeCount: nodeCount, ShardCount: shardCount, NodeFlags: []string{"--checkpoint-bytes=1MiB"}}
+func startSalvageFixture(t *testing.T, nodeCount, shardCount int, nodeFlags ...string) *fixture {
+	options := testcluster.Options{NodeCount: nodeCount, ShardCount: shardCount, NodeFlags: append(nodeFlags, "--checkpoint-bytes=1MiB")}
 	f := &fixture{Cluster: testcluster.Start(t, options), t: t}
 	f.admin = f.newClient(testcluster.Timeout)
 	f.useEmptyStore()

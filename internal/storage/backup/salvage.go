@@ -171,7 +171,7 @@ func (s *salvager) copyLayers(ctx context.Context, record model.Repository, isIn
 		if index := slices.IndexFunc(recordedAncestors, func(id model.LayerID) bool { return slices.Contains(replaced, id) }); index >= 0 {
 			intactCount = index + 1
 		}
-		if err := s.checkLinks(ctx, &record.State, intactCount); err != nil {
+		if err := s.checkLinks(ctx, &record, intactCount); err != nil {
 			return nil, err
 		}
 	}

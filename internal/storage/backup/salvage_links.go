@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"gitfleet/client"
+	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/model"
@@ -13,8 +15,10 @@ import (
 
 // checkLinks fails with a cluster error unless the layers of state have every commit, root tree and delta base that
 // their packs name, and the objects of its own refs. The trees of the layers after the first intactCount
-// need their entries too. A lineage that a catalog has recorded needs no such check.
-func (s *salvager) checkLinks(ctx context.Context, state *model.RepoState, intactCount int) error {
+// need their entries too. A lineage that a catalog has recorded needs no such check. A missing LFS object
+// is only reported, because the history is readable without it, and the pointer may never have had one.
+func (s *salvager) checkLinks(ctx context.Context, record *model.Repository, intactCount int) error {
+	state := &record.State
 	missing, err := s.refs.listBrokenRefs(ctx, state)
 	if root := state.Lineage.Root; root != nil && len(state.Lineage.Flattened) == 0 {
 		missing = append(missing, model.Ref{ID: *root})
@@ -37,10 +41,18 @@ func (s *salvager) checkLinks(ctx context.Context, state *model.RepoState, intac
 		}
 	}
 	var missingID object.ID
+	var firstDangling lfs.Pointer
+	danglingCount := 0
 	if len(missing) > 0 {
 		missingID = missing[0].ID
 	} else if err == nil {
-		missingID, err = s.refs.findMissingEntry(ctx, state.Format, layerIDs, intactCount)
+		missingID, err = s.refs.findMissingEntry(ctx, state, layerIDs, intactCount, func(pointer lfs.Pointer) {
+			firstDangling, danglingCount = cmp.Or(firstDangling, pointer), danglingCount+1
+		})
+	}
+	if danglingCount > 0 {
+		s.addFinding(&s.report.Damage, "%s points to the LFS object %s and %d others that none of its known ancestors has; upload them after the restore",
+			record.Name, firstDangling.OID, danglingCount-1)
 	}
 	if err != nil || missingID.IsZero() {
 		return err

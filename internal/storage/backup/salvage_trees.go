@@ -7,6 +7,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"gitfleet/internal/git/lfs"
+	"gitfleet/internal/git/lfsstore"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
@@ -21,8 +23,9 @@ const (
 )
 
 // findMissingEntry returns an object that a tree in layerIDs[firstChecked:] names and that none of layerIDs has, or zero.
-// layerIDs is oldest first.
-func (v *refVerifier) findMissingEntry(ctx context.Context, format object.Format, layerIDs []model.LayerID, firstChecked int) (missing object.ID, _ error) {
+// layerIDs is oldest first. Otherwise, it calls visitDangling with each pointer in those layers whose LFS object is in none.
+func (v *refVerifier) findMissingEntry(ctx context.Context, state *model.RepoState, layerIDs []model.LayerID, firstChecked int,
+	visitDangling func(lfs.Pointer)) (missing object.ID, _ error) {
 	contents, _ := lru.New[block, []byte](maxCachedPackBlocks) // Fails only for a size below 1.
 	var packs []*odb.Pack
 	firstPack := 0
@@ -42,9 +45,18 @@ func (v *refVerifier) findMissingEntry(ctx context.Context, format object.Format
 			firstPack = len(packs)
 		}
 	}
-	store := odb.NewStore(format, odb.NewCache(treeCacheBytes, ""), packs)
+	store := odb.NewStore(state.Format, odb.NewCache(treeCacheBytes, ""), packs)
 	defer runtime.KeepAlive(store) // See mapIndex.
-	return store.FindMissingLink(firstPack)
+	// With LFSUnset, neither the repository nor an ancestor has ever stored an object.
+	if missing, err := store.FindMissingLink(firstPack); err != nil || !missing.IsZero() || state.LFSMode == model.LFSUnset {
+		return missing, err
+	}
+	return missing, lfsstore.VisitPointers(ctx, store, lfsstore.IteratePacks(store, firstPack, len(packs)), func(_ odb.Location, pointer lfs.Pointer) error {
+		if !lfsstore.Find(store, pointer).Matches(pointer) {
+			visitDangling(pointer)
+		}
+		return nil
+	})
 }
 
 func (v *refVerifier) readIndex(ctx context.Context, repo model.RepoID, stored *storedPart) (*pack.Index, error) {
