@@ -329,6 +329,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A shard whose only copy is a learner](bugs/learner-only-shard.md)
 - [One missing database kept a shard at one copy](bugs/learners-without-database.md)
 - [A restore through 06eae7c lost LFS objects](bugs/lfs-backup-through-release.md)
+- [A rejected merge left LFS objects and changed a setting](bugs/lfs-objects-of-rejected-merge.md)
 - [An update from the parent lost LFS objects of a fork](bugs/lfs-update-from-parent.md)
 - [`compare` called text files binary during an upgrade](bugs/line-counts-during-upgrade.md)
 - [One long branch name broke every pull](bugs/long-ref-component.md)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"gitfleet/internal/gateway/admission"
@@ -88,25 +89,33 @@ func (s *Server) downloadLFSObject(c *call) error {
 	})
 }
 
-// copyLFSObjects precedes a merge that copies the commits of source after common. It gives the repository of record the
-// LFS objects that those point to, as git-lfs does before a push. An object that source lacks too is left out.
-func (s *Server) copyLFSObjects(c *call, record *model.Repository, source mergeSource, common []string, isSquashed bool) error {
+// listMissingLFSObjects precedes a merge that copies the commits of source after common. It returns the LFS objects that those
+// point to and that the target lacks, and protects the others, as git-lfs does before a push. An object that source lacks too is left out.
+func (s *Server) listMissingLFSObjects(c *call, source mergeSource, common []string, isSquashed bool) (missing []lfs.Pointer, _ error) {
 	if s.requireLFSVersion("") != nil {
-		return nil // No repository has an object yet.
+		return nil, nil // No repository has an object yet.
 	}
 	query := actorapi.LFSPointersQuery{Tip: source.commit, Excluded: common, IsSquashed: isSquashed}
 	pointers, err := readContent[[]lfs.Pointer](s, c, source.target, "/lfs-pointers", query)
-	for len(pointers) > 0 && err == nil {
-		batch := pointers[:min(len(pointers), lfs.MaxBatchPointers)]
-		pointers = pointers[len(batch):]
-		var isStored []bool
-		isStored, err = c.ProtectLFSObjects(c.ctx, batch)
-		for index := 0; index < len(isStored) && err == nil; index++ {
+	if err != nil {
+		return nil, err
+	}
+	for batch := range slices.Chunk(pointers, lfs.MaxBatchPointers) {
+		isStored, err := c.ProtectLFSObjects(c.ctx, batch)
+		if err != nil {
+			return nil, markRefsUnchanged(err)
+		}
+		for index, pointer := range batch {
 			if !isStored[index] {
-				err = s.copyLFSObject(c, record, source, batch[index])
+				missing = append(missing, pointer)
 			}
 		}
 	}
+	return missing, nil
+}
+
+// markRefsUnchanged converts the unknown outcome of a step that precedes a merge.
+func markRefsUnchanged(err error) error {
 	if status.GetCode(err) == status.OutcomeUnknown {
 		return status.Errorf(status.Unavailable, "copy the LFS objects of the source: %v; no ref was changed", err)
 	}

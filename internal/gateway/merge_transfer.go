@@ -64,26 +64,58 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 			return result, err
 		}
 	}
-	if err := s.copyLFSObjects(c, record, source, common, strategy == model.StrategySquash); err != nil {
-		return nil, err
-	}
 	request.Landing.HidesReplacedCommits = strategy == model.StrategySquash || strategy == model.StrategyRebase
-	if stream.Size(false) > model.MaxSmallPushBytes {
-		if err := c.Reservation.EnterUpload(c.ctx, false); err != nil {
-			return nil, err
-		}
-	}
-	result, err := s.pushStream(c, *request, stream, false)
-	// Only a spooled pack is reduced, and only if its commits would be replaced on the tip of that moment.
-	for count := 0; count < maxSpooledAttempts && err == nil && cmp.Or(result.Rejections...) == protocol.UnreducedPackReason; count++ {
-		result, err = s.pushSpooledObjects(c, *request, source, common)
-	}
+	result, err := s.pushWithLFSObjects(c, record, *request, source, common, stream)
 	// A copy is validated again, which fails for an object that the parent has admitted.
 	if mayShare && err == nil && strings.Contains(result.UnpackError, protocol.AdmitObjectsOption) {
 		request.Landing.HidesReplacedCommits = false
 		if shared, err := s.pushSharingParent(c, source, *request); shared != nil || err != nil {
 			return shared, err
 		}
+	}
+	return result, err
+}
+
+// pushWithLFSObjects is pushObjects, preceded by the LFS objects that the target lacks. Those would stay, and turn
+// on require_lfs_objects, so they are copied only after a dry run of the merge.
+func (s *Server) pushWithLFSObjects(c *call, record *model.Repository, request shardapi.PushRequest, source mergeSource, common []string,
+	stream *packstream.Stream) (*model.PushResult, error) {
+	missing, err := s.listMissingLFSObjects(c, source, common, request.Landing.Strategy == model.StrategySquash)
+	if err != nil {
+		return nil, err
+	}
+	if len(missing) == 0 {
+		return s.pushObjects(c, request, source, common, stream)
+	}
+	dryRun := request
+	dryRun.Landing = new(*request.Landing)
+	dryRun.Landing.IsDryRun = true
+	if result, err := s.pushObjects(c, dryRun, source, common, stream); err != nil || cmp.Or(result.Rejections...) != protocol.DryRunReason {
+		return result, markRefsUnchanged(err)
+	}
+	for _, pointer := range missing {
+		if err := s.copyLFSObject(c, record, source, pointer); err != nil {
+			return nil, markRefsUnchanged(err)
+		}
+	}
+	if stream, err = s.openMissingObjects(c, source, common); err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	return s.pushObjects(c, request, source, common, stream)
+}
+
+// pushObjects pushes request with stream, which is the result of openMissingObjects.
+func (s *Server) pushObjects(c *call, request shardapi.PushRequest, source mergeSource, common []string, stream *packstream.Stream) (*model.PushResult, error) {
+	if stream.Size(false) > model.MaxSmallPushBytes {
+		if err := c.Reservation.EnterUpload(c.ctx, false); err != nil {
+			return nil, err
+		}
+	}
+	result, err := s.pushStream(c, request, stream, false)
+	// Only a spooled pack is reduced, and only if its commits would be replaced on the tip of that moment.
+	for count := 0; count < maxSpooledAttempts && err == nil && cmp.Or(result.Rejections...) == protocol.UnreducedPackReason; count++ {
+		result, err = s.pushSpooledObjects(c, request, source, common)
 	}
 	return result, err
 }

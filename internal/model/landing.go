@@ -46,6 +46,8 @@ type LandingOptions struct {
 	// HidesReplacedCommits is set if the commits come from another repository. Unless the branch takes them as they
 	// are, only those of their trees and blobs are stored that the new commits have.
 	HidesReplacedCommits bool
+	// IsDryRun, from cluster version 5, rejects with protocol.DryRunReason a landing that the branch and the rules for refs permit.
+	IsDryRun bool `msg:",omitempty"`
 }
 
 // SharesParent reports whether o, which may be nil, has a ParentRef.

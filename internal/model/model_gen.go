@@ -3149,12 +3149,16 @@ func (z LandingMode) Msgsize() (s int) {
 func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.KeptModePaths == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.IsDryRun == false {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3203,6 +3207,11 @@ func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "HidesReplacedCommits"
 		o = append(o, 0xb4, 0x48, 0x69, 0x64, 0x65, 0x73, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x73)
 		o = msgp.AppendBool(o, z.HidesReplacedCommits)
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "IsDryRun"
+			o = append(o, 0xa8, 0x49, 0x73, 0x44, 0x72, 0x79, 0x52, 0x75, 0x6e)
+			o = msgp.AppendBool(o, z.IsDryRun)
+		}
 	}
 	return
 }
@@ -3315,6 +3324,12 @@ func (z *LandingOptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HidesReplacedCommits")
 				return
 			}
+		case "IsDryRun":
+			z.IsDryRun, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDryRun")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3337,7 +3352,7 @@ func (z *LandingOptions) Msgsize() (s int) {
 	for za0002 := range z.KeptModePaths {
 		s += msgp.StringPrefixSize + len(z.KeptModePaths[za0002])
 	}
-	s += 10 + msgp.StringPrefixSize + len(z.ParentRef) + 21 + msgp.BoolSize
+	s += 10 + msgp.StringPrefixSize + len(z.ParentRef) + 21 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 

@@ -17,6 +17,9 @@ const LandingPrefix = "refs/land/"
 // into an effect, or no longer needs all of its reduced pack. The gateway repeats it with a spooled pack, so a client sees it only after several races.
 const UnreducedPackReason = "the branch kept changing while the source's objects were copied; try again"
 
+// DryRunReason rejects a landing with model.LandingOptions.IsDryRun that has passed its checks. No client sees it.
+const DryRunReason = "the dry run has succeeded"
+
 // LimitPrefix starts the reason of a landing that exceeds a limit.
 const LimitPrefix = "limit exceeded: "
 

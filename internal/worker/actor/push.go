@@ -8,6 +8,7 @@ import (
 	"gitfleet/internal/git/ingest"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
@@ -64,6 +65,11 @@ func (p *push) decideTargets(ctx context.Context, work *pendingPack) (model.Push
 	changes, err := p.checkTargets(ctx)
 	if err != nil {
 		return model.PushResult{}, err
+	}
+	if options := p.mutation.Landing; options != nil && options.IsDryRun {
+		for index := range p.iterateRemaining {
+			p.rejectUpdate(index, protocol.DryRunReason)
+		}
 	}
 	if err := cmp.Or(p.chargeChanges(), p.checkLFSObjects(ctx)); err != nil {
 		return model.PushResult{}, err
