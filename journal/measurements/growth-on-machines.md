@@ -52,6 +52,20 @@ The limit of a node also fell with its replicas, so the seeds emptied ever more 
 
 - While moves change the groups of two nodes, their digests differ, and all their groups stay awake. That is about a third of a seed's CPU time. Tolerating a difference for some seconds
   would delay the elections that depend on it, and was not built.
-- The nodes of a join wave are known only to the placement leader. In runs 6 and 7 moves went on during the joins, presumably because shard 0 had changed its leader. The first nodes then get too many replicas.
 - A revocation still writes to every shard.
 - In the planner alone, filling few nodes at a time raises the median number of peers from 31 to 38 for 100 nodes, and lowers it from 32 to 25 for 973.
+
+## Changes after these runs
+
+| Problem | Change | Evidence |
+|---|---|---|
+| In runs 6 and 7 moves went on during the joins. Only the leader knew the nodes of the wave, and shard 0 had presumably changed its leader | All balancing waits, for 200 ms for each empty node in the map and at most 10 s. A new leader counts from the start of its term | A unit test |
+| A seed also led shard 0 until the end, so it received every report and ran the planner | Shard 0 gets its five voters during the joins, and prefers one that leads 256 shards fewer | With 70 processes, a new node planned 628 of the first 630 rounds. The gain was not measured |
+| The limit of a seed was half its surplus, so the last 3% of the moves took a sixth of the time | The limit equals the surplus | In the planner alone, with moves of 2 to 4 rounds, 1,000 nodes took 357 rounds instead of 382. The tail fell from about 60 rounds to 35 |
+
+The planner alone keeps about 73 moves a round until the last node is filled. So the 8 moves a second of run 7 came from its receivers, which stopped at 95% of the mean.
+One run of 70 processes on five shared cores was balanced after 185 s, with 116 to 118 leaderships, and refused none of 4,013 operations.
+
+A grown cluster has nodes with only three peers, so the tree of a broadcast has up to seven levels instead of five. With 82 leaderships on each of 30 processes,
+a revocation cost a node about 50 ms of CPU time, which does not explain the 1.6 s above. Those nodes used 2.4 to 5.1% of a core in the 25 s after ten revocations,
+when every group checkpoints, and 0.8% after four minutes. So the 2.0% above was probably no idle figure.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/support/wait"
 )
 
 func TestJoinWave_postponesBalancingButNotRepair(t *testing.T) {
@@ -17,19 +18,33 @@ func TestJoinWave_postponesBalancingButNotRepair(t *testing.T) {
 	}
 	current := plan.NewMap("test", nodes[:3], 64)
 	current = current.Apply(current.NewUpdate(nodes[3:], nil))
-	var wave joinWave
 	now := time.Now()
-	require.False(t, wave.isRunning(now))
-	for _, node := range nodes[3:] {
-		now = now.Add(joinPausePerNode / 2)
-		wave.addNode(node.ID, now)
-	}
-	require.True(t, wave.isRunning(now.Add(9*joinPausePerNode)))
-	require.False(t, wave.isRunning(now.Add(10*joinPausePerNode)))
-	require.Empty(t, plan.PlanMoves(wave.limitNodes(current), 8, nil))
+	require.True(t, isJoinWaveRunning(current, now, now.Add(9*joinPausePerNode)))
+	require.False(t, isJoinWaveRunning(current, now, now.Add(10*joinPausePerNode)))
+	require.Empty(t, plan.PlanUrgentMoves(current, 8, nil))
 	require.NotEmpty(t, plan.PlanMoves(current, 8, nil))
 
 	nodes[0].Liveness = plan.Dead
 	current = current.Apply(current.NewUpdate(nodes[:1], nil))
-	require.NotEmpty(t, plan.PlanMoves(wave.limitNodes(current), 8, nil))
+	require.NotEmpty(t, plan.PlanUrgentMoves(current, 8, nil))
+}
+
+func TestFoldReports_newLeaderPostponesBalancingForTheNodesThatJoinedEarlier(t *testing.T) {
+	var nodes []plan.Node
+	for index := range 100 {
+		nodes = append(nodes, plan.NewNode(plan.Identity{Name: fmt.Sprint("n", index)}))
+	}
+	current := plan.NewMap("test", nodes[:3], 64)
+	current = current.Apply(current.NewUpdate(nodes[3:], nil))
+	service := &Service{Config: Config{Directory: &Directory{}, GracePeriod: time.Hour, MaxMovesPerNode: 8}, leaderSignal: wait.NewSignal()}
+	_, err := service.foldReports(current, 2)
+	require.NoError(t, err)
+	update, err := service.planMoves(current, 2)
+	require.NoError(t, err)
+	require.Nil(t, update)
+
+	service.leader.lastJoinTime = time.Now().Add(-maxJoinPause)
+	update, err = service.planMoves(current, 2)
+	require.NoError(t, err)
+	require.NotEmpty(t, update.Shards)
 }

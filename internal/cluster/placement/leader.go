@@ -25,7 +25,8 @@ type leaderState struct {
 	// updateMutex serializes updates of the map and guards the fields below it.
 	updateMutex sync.Mutex
 	detector    *failureDetector
-	joins       joinWave
+	// lastJoinTime is not before the start of the term.
+	lastJoinTime time.Time
 	// plannedVersion and plannedWaiting are the last input for which no move was planned.
 	plannedVersion uint64
 	plannedWaiting map[model.ShardID]bool
@@ -142,6 +143,7 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 	if s.leader.detector == nil || s.leader.detector.term != term {
 		s.leader.detector = newFailureDetector(term, now, s.GracePeriod)
 		s.leader.detector.zoneGracePeriod = s.ZoneGracePeriod
+		s.leader.lastJoinTime = now
 	}
 	clusterTime := s.readPreciseTime(term)
 	if !clusterTime.IsZero() {
@@ -152,7 +154,7 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 	nodes := s.leader.detector.listChangedNodes(current, reports, now, reportTimeout)
 	for _, node := range nodes {
 		if current.GetNode(node.ID) == nil {
-			s.leader.joins.addNode(node.ID, now)
+			s.leader.lastJoinTime = now
 		}
 		slog.Info("node changed", "peer", node.Name, "address", node.Address, "state", getNodeState(&node, true), "disk_full", node.Space == plan.Full,
 			"evicted", node.Evicted, "maintenance", node.InMaintenance, "repair_deferred", node.IsRepairDeferred())
@@ -192,11 +194,11 @@ func (s *Service) planMoves(current *plan.Map, term uint64) (*plan.Update, error
 	if current.Version == s.leader.plannedVersion && maps.Equal(waiting, s.leader.plannedWaiting) {
 		return nil, nil
 	}
-	input, isJoining := current, s.leader.joins.isRunning(time.Now())
+	planShards, isJoining := plan.PlanMoves, isJoinWaveRunning(current, s.leader.lastJoinTime, time.Now())
 	if isJoining {
-		input = s.leader.joins.limitNodes(current)
+		planShards = plan.PlanUrgentMoves
 	}
-	if shards := plan.PlanMoves(input, s.MaxMovesPerNode, waiting); len(shards) > 0 {
+	if shards := planShards(current, s.MaxMovesPerNode, waiting); len(shards) > 0 {
 		slog.Info("planned moves", "map_version", current.Version+1, "shard_count", len(shards))
 		s.leaderSignal.Notify()
 		return current.NewUpdate(nil, shards), nil
@@ -208,7 +210,6 @@ func (s *Service) planMoves(current *plan.Map, term uint64) (*plan.Update, error
 	s.leader.plannedVersion, s.leader.plannedWaiting = current.Version, waiting
 	if current.CountMovingShards() == 0 {
 		s.leader.balancedVersion.Store(current.Version)
-		s.leader.joins = joinWave{}
 	}
 	return nil, nil
 }

@@ -7,9 +7,9 @@ import "slices"
 const (
 	// A node with more replicas than replicasPerMove multiplies its limit.
 	replicasPerMove = 256
-	// So does one that is more than surplusPerMove above the mean, up to the limit of a node with every shard.
+	// So does one that is more than surplusPerMove above the tolerated count, up to the limit of a node with every shard.
 	// Otherwise a node that empties into a much larger cluster would get slower and slower.
-	surplusPerMove = 16
+	surplusPerMove = 8
 	// One of shardsPerClusterMove shards may move at once, and at least the unmultiplied limits of minBusyNodeCount nodes.
 	shardsPerClusterMove = 32
 	minBusyNodeCount     = 4
@@ -30,7 +30,7 @@ func (p *planner) setMoveLimits(maxMovesPerNode int) {
 }
 
 func computeMoveFactor(maxReplicaCount, nodeCount, shardCount int) int {
-	surplus := maxReplicaCount - ReplicationFactor*shardCount/max(nodeCount, 1)
+	surplus := maxReplicaCount - int((1+balanceTolerance)*float64(ReplicationFactor*shardCount/max(nodeCount, 1)))
 	return max(maxReplicaCount/replicasPerMove, min(surplus/surplusPerMove, shardCount/replicasPerMove), 1)
 }
 

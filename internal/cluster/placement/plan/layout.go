@@ -164,18 +164,23 @@ func (m *member) getPeerCost(replicas []*member, replaced *member) int {
 	return cost
 }
 
+// findBestLeader returns the index of the replica that leads the fewest shards and may lead another, or 0.
+func findBestLeader(replicas []*member) (best int) {
+	for i, replica := range replicas {
+		if replica.IsEligible() && !replica.InMaintenance && replica.leaderCount < replicas[best].leaderCount {
+			best = i
+		}
+	}
+	return best
+}
+
 // balanceLeaders moves preferred leadership to replicas that lead at least two shards fewer,
 // in the shards that canChange accepts, until no such replica remains.
 func (l *layout) balanceLeaders(canChange func(model.ShardID) bool) {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for index, replicas := range l.replicas {
-			best := 0
-			for i, replica := range replicas {
-				if replica.IsEligible() && !replica.InMaintenance && replica.leaderCount < replicas[best].leaderCount {
-					best = i
-				}
-			}
+			best := findBestLeader(replicas)
 			if shard := model.ShardID(index); replicas[0].leaderCount-replicas[best].leaderCount >= 2 && canChange(shard) {
 				l.setPreferredLeader(shard, best)
 				hasChanged = true

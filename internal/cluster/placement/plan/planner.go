@@ -24,6 +24,15 @@ type planner struct {
 // replicas, resizes the system shard, empties full and draining nodes, separates zones, returns shards to their former nodes, and balances
 // replicas and preferred leaders. It stays within the moveBudget of maxMovesPerNode, in which waitingShards do not count.
 func PlanMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool) []Shard {
+	return planChanges(m, maxMovesPerNode, waitingShards, true)
+}
+
+// PlanUrgentMoves is PlanMoves without separating zones and balancing, whose result further nodes would change.
+func PlanUrgentMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool) []Shard {
+	return planChanges(m, maxMovesPerNode, waitingShards, false)
+}
+
+func planChanges(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool, includesBalancing bool) []Shard {
 	p := &planner{
 		layout: newLayout(m.Nodes, len(m.Shards)), shards: slices.Clone(m.Shards), waitingShards: waitingShards,
 		isClusterVersion5: m.ClusterVersion >= model.ClusterVersion5,
@@ -37,13 +46,16 @@ func PlanMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool
 		p.repairShard(shard)
 	}
 	p.resizeSystemShard()
-	for _, planShard := range []func(*Shard){p.leaveFullDisks, p.drainShard, p.separateZones, p.returnShard, p.moveLeaderOffMaintenance} {
-		for i := range p.shards {
-			planShard(&p.shards[i])
-		}
+	p.offloadSystemLeader()
+	p.planEachShard(p.leaveFullDisks, p.drainShard)
+	if includesBalancing {
+		p.planEachShard(p.separateZones)
 	}
-	p.balanceReplicas()
-	if !slices.ContainsFunc(p.members, func(m *member) bool { return m.moveCount > 0 }) {
+	p.planEachShard(p.returnShard, p.moveLeaderOffMaintenance)
+	if includesBalancing {
+		p.balanceReplicas()
+	}
+	if includesBalancing && !slices.ContainsFunc(p.members, func(m *member) bool { return m.moveCount > 0 }) {
 		// Moves change leader counts, and each transfer costs the shard its active actors.
 		p.balanceLeaders(func(shard model.ShardID) bool { return p.isStable(&p.shards[shard]) })
 	}
@@ -54,6 +66,15 @@ func PlanMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool
 		}
 	}
 	return changed
+}
+
+// planEachShard completes each of steps for all shards before it starts the next.
+func (p *planner) planEachShard(steps ...func(*Shard)) {
+	for _, planShard := range steps {
+		for i := range p.shards {
+			planShard(&p.shards[i])
+		}
+	}
 }
 
 // listShardsToRepair returns the shards that lack a replica, those with the fewest live copies first.

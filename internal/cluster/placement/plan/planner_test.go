@@ -261,6 +261,7 @@ func TestPlanMoves_movesThatCopyNothingHoldNoSlots(t *testing.T) {
 func TestComputeMoveFactor_growsOnlyWithReplicasOrSurplus(t *testing.T) {
 	require.Equal(t, 32, computeMoveFactor(8192, 3, 8192))
 	require.Equal(t, 32, computeMoveFactor(600, 1000, 8192))
+	require.Equal(t, 9, computeMoveFactor(100, 1000, 8192))
 	require.Equal(t, 1, computeMoveFactor(430, 60, 8192))
 	require.Equal(t, 1, computeMoveFactor(26, 1000, 8192))
 	require.Equal(t, 1, computeMoveFactor(192, 100, 192))

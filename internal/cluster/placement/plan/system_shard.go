@@ -40,6 +40,16 @@ func (p *planner) resizeSystemShard() {
 	}
 }
 
+// offloadSystemLeader prefers a voter that leads far fewer shards, without waiting for the end of the moves as balanceLeaders
+// does. The first nodes of a growing cluster serve every join and send every shard, and would otherwise also receive every report.
+func (p *planner) offloadSystemLeader() {
+	const minLeaderSurplus = 256
+	replicas := p.replicas[model.SystemShard]
+	if best := findBestLeader(replicas); replicas[0].leaderCount-replicas[best].leaderCount >= minLeaderSurplus && p.isStable(&p.shards[model.SystemShard]) {
+		p.setPreferredLeader(model.SystemShard, best)
+	}
+}
+
 // hasUnevenZones reports whether ReplicationFactor voters among members can survive the loss of any zone, but SystemVoterCount cannot.
 func hasUnevenZones(members []*member) bool {
 	countsByZone, voterCount := map[int]int{}, 0

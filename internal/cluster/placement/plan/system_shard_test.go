@@ -65,3 +65,16 @@ func TestPlanMoves_systemShardSurvivesTheLargestOfUnevenZones(t *testing.T) {
 	added.Liveness = Dead
 	requireVoterCounts(map[string]int{"z0": 1, "z1": 1, "z2": 1}, added)
 }
+
+func TestPlanUrgentMoves_givesTheSystemShardToANewNodeAndMovesNoOtherShard(t *testing.T) {
+	m := NewMap("test", createNodes(0, 3, 3), 2048)
+	m.ClusterVersion = model.ClusterVersion5
+	m = updateNodes(m, createNodes(3, 30, 3)...)
+	for range 2 {
+		changed := PlanUrgentMoves(m, testMaxMoves, nil)
+		require.Len(t, changed, 1)
+		m = completeMoves(m.Apply(m.NewUpdate(nil, changed)))
+	}
+	require.Empty(t, PlanUrgentMoves(m, testMaxMoves, nil))
+	require.Equal(t, 1, m.CountReplicas()[m.Shards[model.SystemShard].Replicas[0]])
+}
