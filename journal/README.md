@@ -364,6 +364,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Open limits of tokens, idempotency keys and retries](bugs/open-token-and-retry-limits.md)
 - [Purging a chain of forks left pins without a fork](bugs/orphaned-pins-of-purged-chain.md)
 - [Mutations of safety rules that no longer tested anything](bugs/outdated-mutations.md)
+- [Overload made a large cluster open connections](bugs/overload-opens-connections.md)
 - [Valid concurrent writes got 413](bugs/oversized-write-batch.md)
 - [A refused ref left a partial import](bugs/partial-first-import.md)
 - [A paused placement leader accepted a retired admin token](bugs/paused-leader-accepts-retired-token.md)

@@ -66,5 +66,5 @@ It passed on quieter cores, where that phase took 8.7 s. Overloaded cores are a 
 
 A run beside six busy loops on four cores repeated the failure, after the restart of all nodes. Shard 0 elected leaders and committed throughout, but four of its voters led in turn,
 and voters were demoted 14 times in 150 s. Two of those leaders marked 906 and 403 running nodes as down, and the test's process then ran out of file descriptors.
-So it is a collapse of the reports under overload, and no failure of the elections. Whether the five voters or the transfers off a slow node make it likelier is still open.
+So it is a [collapse of the reports under overload](../bugs/overload-opens-connections.md), and no failure of the elections. Whether the five voters or the transfers off a slow node make it likelier is still open.
 One run of 6721651 under a similar load had not finished that phase either when it was stopped after about 90 s.

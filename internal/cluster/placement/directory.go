@@ -231,9 +231,11 @@ func (d *Directory) setMap(m *plan.Map) {
 	if d.keys != nil {
 		d.keys.SetRetirements(m.Retirements)
 	}
-	view := &mapView{Map: m}
+	view, previous := &mapView{Map: m}, d.view.Load()
 	for i := range m.Nodes {
-		model.RegisterNodeName(m.Nodes[i].Name)
+		if previous == nil || previous.GetNode(m.Nodes[i].ID) == nil {
+			model.RegisterNodeName(m.Nodes[i].Name)
+		}
 		if m.Nodes[i].IsEligible() {
 			view.liveNodes = append(view.liveNodes, m.Nodes[i].ID)
 		}

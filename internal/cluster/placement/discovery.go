@@ -27,26 +27,27 @@ const maxSampleSize = 16
 var discoveryWarning = rate.Sometimes{Interval: 30 * time.Second}
 
 // discoverMap exchanges maps and addresses with a replica peer, and reports whether one answered.
-// All nodes share the seeds, so one is asked only if a peer fails, and otherwise by about
+// All nodes share the seeds, so one is asked only if a peer fails for another reason than slowness, and otherwise by about
 // sectionNodeCount nodes in a round. The others learn from their peers what those have learned.
 func (s *Service) discoverMap(ctx context.Context) (hasPeerAnswered bool) {
 	var peers, seeds []transport.Endpoint
 	for _, peer := range s.Directory.ListPeers() {
 		peers = append(peers, s.Network.Peer(peer))
 	}
-	hasPeerAnswered, peerErr := s.fetchMapFromAny(ctx, peers, discoveryPeerCount)
-	if hasPeerAnswered && peerErr == nil && rand.IntN(len(s.getMap().Nodes)) >= sectionNodeCount {
-		return true
+	isSampled := s.sampleThisNode()
+	hasPeerAnswered, hasPeerFailed, peerErr := s.fetchMapFromAny(ctx, peers, discoveryPeerCount)
+	if !hasPeerFailed && !isSampled {
+		return hasPeerAnswered
 	}
 	for _, address := range s.Seeds {
 		if address != s.Identity.Address {
 			seeds = append(seeds, s.Network.Seed(address))
 		}
 	}
-	hasSeedAnswered, seedErr := s.fetchMapFromAny(ctx, seeds, len(seeds))
+	hasSeedAnswered, hasSeedFailed, seedErr := s.fetchMapFromAny(ctx, seeds, len(seeds))
 	if hasSeedAnswered {
 		s.hasReachedSeed.Store(true)
-	} else {
+	} else if hasSeedFailed || isSampled {
 		s.callAbsentMembers(ctx)
 	}
 	if err := errors.Join(peerErr, seedErr); err != nil && time.Since(time.Unix(0, s.Identity.StartedAt)).Abs() > callTimeout && !s.isStopping.Load() {
@@ -74,18 +75,19 @@ func (s *Service) runLeaderDiscovery(ctx context.Context) {
 	}
 }
 
-// fetchMapFromAny tries up to maxCount endpoints in random order, until one answers.
-func (s *Service) fetchMapFromAny(ctx context.Context, endpoints []transport.Endpoint, maxCount int) (hasAnswered bool, failures error) {
+// fetchMapFromAny tries up to maxCount endpoints in random order, until one answers. hasFailed is set if
+// there is no endpoint, or slowness cannot explain one of failures.
+func (s *Service) fetchMapFromAny(ctx context.Context, endpoints []transport.Endpoint, maxCount int) (hasAnswered, hasFailed bool, failures error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for _, index := range rand.Perm(len(endpoints))[:min(len(endpoints), maxCount)] {
 		err := s.fetchMap(ctx, endpoints[index])
 		if err == nil {
-			return true, failures
+			return true, hasFailed, failures
 		}
-		failures = errors.Join(failures, err)
+		hasFailed, failures = hasFailed || !mayBeSlow(endpoints[index], err), errors.Join(failures, err)
 	}
-	return false, failures
+	return false, hasFailed || len(endpoints) == 0, failures
 }
 
 // fetchMap announces this node to endpoint and adopts what it knows.

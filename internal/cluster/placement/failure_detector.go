@@ -10,6 +10,10 @@ import (
 // missedReportLimit is the number of idle intervals after which a report expires.
 const missedReportLimit = 4
 
+// If more than sectionNodeCount nodes are silent and no peer has a verdict on them, overload is the likely cause. Marking
+// them down would prolong it, because their sections would dial new delegates. They get massSilenceTimeoutFactor report timeouts.
+const massSilenceTimeoutFactor = 6
+
 func getReportTimeout(m *plan.Map) time.Duration {
 	return missedReportLimit * getIdleInterval(len(m.Nodes))
 }
@@ -37,6 +41,8 @@ type failureDetector struct {
 	zoneGracePeriod time.Duration
 	// clusterTimeAtStart is the cluster's time at startedAt, or zero until a precise reading.
 	clusterTimeAtStart time.Time
+	// massSilenceStart is zero unless more than sectionNodeCount live nodes have neither a report nor a verdict.
+	massSilenceStart time.Time
 }
 
 func newFailureDetector(term uint64, now time.Time, gracePeriod time.Duration) *failureDetector {
@@ -56,6 +62,7 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 		}
 		votes.addVotes(received.Reachable, received.Unreachable)
 	}
+	isSilenceExcused := d.updateMassSilence(current, reports, votes, now) && now.Sub(d.massSilenceStart) < massSilenceTimeoutFactor*reportTimeout
 	for _, previous := range current.Nodes {
 		node := previous
 		received, hasReported := reports[node.ID]
@@ -77,6 +84,7 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 		case vote > 0 || vote == 0 && hasReported:
 			node.Liveness = plan.Live
 			delete(d.downSince, node.ID)
+		case vote == 0 && node.Liveness == plan.Live && isSilenceExcused:
 		case node.Liveness != plan.Dead && (vote < 0 || now.Sub(d.startedAt) >= reportTimeout):
 			node.Liveness = d.recordFailure(node.ID, now)
 		}
@@ -85,6 +93,22 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 		}
 	}
 	return changed
+}
+
+// updateMassSilence reports whether massSilenceStart is set.
+func (d *failureDetector) updateMassSilence(current *plan.Map, reports map[model.NodeID]*report, votes livenessVotes, now time.Time) bool {
+	silentCount := 0
+	for index := range current.Nodes {
+		if node := &current.Nodes[index]; node.Liveness == plan.Live && reports[node.ID] == nil && votes[node.ID] == 0 {
+			silentCount++
+		}
+	}
+	if silentCount <= sectionNodeCount {
+		d.massSilenceStart = time.Time{}
+	} else if d.massSilenceStart.IsZero() {
+		d.massSilenceStart = now
+	}
+	return silentCount > sectionNodeCount
 }
 
 func (d *failureDetector) recordFailure(node model.NodeID, now time.Time) plan.Liveness {

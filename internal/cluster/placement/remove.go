@@ -60,7 +60,7 @@ func (s *Service) storeRemoval(ctx context.Context, node model.NodeID) error {
 		return record != nil && !record.Removed
 	}
 	if isMember() {
-		_, _ = s.fetchMapFromAny(ctx, endpoints, len(endpoints)) // The check below covers a failure.
+		_, _, _ = s.fetchMapFromAny(ctx, endpoints, len(endpoints)) // The check below covers a failure.
 	}
 	if isMember() {
 		return status.Errorf(status.OutcomeUnknown, "node %s is removed, but this node has not received that map", s.Directory.GetNodeName(node))

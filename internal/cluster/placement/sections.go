@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -45,21 +46,29 @@ func (s *Service) listDelegates(view *mapView, node model.NodeID) (delegates []m
 	return delegates
 }
 
-// deliverReport calls the leader directly only if this node is a delegate or can reach none.
+// deliverReport calls the leader directly if this node is a delegate or can reach none. Slow delegates
+// are a sign of overload, which a connection from each node to the leader would prolong.
 func (s *Service) deliverReport(ctx context.Context, built *report) (*reportResponse, error) {
 	delegates := s.listDelegates(s.getMap(), s.self)
 	if slices.Contains(delegates, s.self) {
 		delegates = nil
 	}
+	var slowDelegateErr error
 	for range delegates {
-		delegate := delegates[s.delegateFailureCount%len(delegates)]
-		response, err := forwardReportMethod.Call(ctx, s.Network.Peer(delegate), built)
+		delegate := s.Network.Peer(delegates[s.delegateFailureCount%len(delegates)])
+		response, err := forwardReportMethod.Call(ctx, delegate, built)
 		if err != nil {
 			s.delegateFailureCount++
 		}
 		if !isUnanswered(err) || errors.Is(err, transport.ErrConnecting) {
 			return response, err
 		}
+		if mayBeSlow(delegate, err) {
+			slowDelegateErr = err
+		}
+	}
+	if slowDelegateErr != nil && !s.sampleThisNode() {
+		return nil, slowDelegateErr
 	}
 	return callLeader(ctx, s, model.SystemShard, reportMethod, built)
 }
@@ -67,6 +76,16 @@ func (s *Service) deliverReport(ctx context.Context, built *report) (*reportResp
 func isUnanswered(err error) bool {
 	code := status.GetCode(err)
 	return code == status.Unavailable || code == status.OutcomeUnknown
+}
+
+// mayBeSlow reports whether a lack of CPU time on either node can explain err, the result of a call to endpoint.
+func mayBeSlow(endpoint transport.Endpoint, err error) bool {
+	return isUnanswered(err) && !status.Convert(err).IsNodeFault && !transport.IsUnreachable(endpoint)
+}
+
+// sampleThisNode returns true on about sectionNodeCount nodes if each node calls it once, and always in a smaller cluster.
+func (s *Service) sampleThisNode() bool {
+	return rand.IntN(max(len(s.getMap().Nodes), 1)) < sectionNodeCount
 }
 
 // handleForwardReport returns status.NotLeader if no leader answers. Otherwise the caller gets a map
@@ -110,20 +129,29 @@ func (s *Service) observeSections(ctx context.Context, view *mapView, nodes []mo
 	return newObservation(view.Map, slices.Concat(answers...))
 }
 
+// querySection returns no answers if a delegate may be slow, because dialing every node instead would overload this one.
 func (s *Service) querySection(ctx context.Context, view *mapView, nodes []model.NodeID) []nodeAnswer {
-	for _, delegate := range s.listDelegates(view, nodes[0]) {
-		response, err := queryNodesMethod.Call(ctx, s.Network.Peer(delegate), &queryRequest{Nodes: nodes})
+	hasSlowDelegate := false
+	for _, id := range s.listDelegates(view, nodes[0]) {
+		delegate := s.Network.Peer(id)
+		response, err := queryNodesMethod.Call(ctx, delegate, &queryRequest{Nodes: nodes})
 		if err == nil {
 			return response.Answers
 		}
+		hasSlowDelegate = hasSlowDelegate || mayBeSlow(delegate, err)
+	}
+	if hasSlowDelegate {
+		return nil
 	}
 	return s.queryNodes(ctx, view.Map, nodes)
 }
 
+// handleQueryNodes omits the nodes that have joined after the version of the cached map.
 func (s *Service) handleQueryNodes(ctx context.Context, request *queryRequest) (*queryResponse, error) {
 	view := s.getMap()
-	if slices.ContainsFunc(request.Nodes, func(node model.NodeID) bool { return view.GetNode(node) == nil }) {
-		return nil, status.Errorf(status.Unavailable, "map version %d of node %s lacks a requested node", view.Version, s.Identity.Name)
+	if view.Version == 0 {
+		return nil, status.Errorf(status.Conflict, "node %s has no map", s.Identity.Name)
 	}
-	return &queryResponse{Answers: s.queryNodes(ctx, view.Map, request.Nodes)}, nil
+	nodes := slices.DeleteFunc(slices.Clone(request.Nodes), func(node model.NodeID) bool { return view.GetNode(node) == nil })
+	return &queryResponse{Answers: s.queryNodes(ctx, view.Map, nodes)}, nil
 }

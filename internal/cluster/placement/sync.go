@@ -66,6 +66,9 @@ func (s *Service) sendReport(ctx context.Context) error {
 	}
 	s.Receiver.applyUpdate(response.Update)
 	s.renewKeyLease(sentAt)
+	for _, address := range s.Seeds {
+		s.Network.CancelSeedDial(address)
+	}
 	lastReportGauge.SetToCurrentTime()
 	return nil
 }

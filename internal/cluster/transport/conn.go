@@ -119,6 +119,9 @@ func (c *Conn) closeWithCause(cause error) {
 	c.endLifetime(cause)
 	c.writerSignal.Notify()
 	stream, outgoing, incoming := c.stream, c.outgoing, c.incoming
+	if c.queue != nil { // Every failed dial has one.
+		releaseBuffer(c.queue)
+	}
 	c.queue, c.outgoing, c.incoming = nil, nil, nil
 	c.queueEmptied.Broadcast()
 	c.mutex.Unlock()

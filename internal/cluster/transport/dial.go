@@ -11,8 +11,6 @@ import (
 	"gitfleet/internal/support/socket"
 )
 
-const connectTimeout = 1500 * time.Millisecond
-
 // destination is the node that listens on seedAddress if that is set, and otherwise node.
 type destination struct {
 	node        model.NodeID
@@ -27,15 +25,14 @@ func (d destination) isDirectToMember() bool { return d.seedAddress == "" && d.r
 
 // dial returns an authenticated connection. It verifies the id of any node but a seed.
 func (n *Network) dial(ctx context.Context, to destination, protocol string) (*socket.SecureConn, error) {
-	return n.dialWithProgress(ctx, to, protocol, func() {})
+	return n.dialWithProgress(ctx, to, protocol, nil)
 }
 
-// dialWithProgress is dial with a call of onConnect before the handshake.
-func (n *Network) dialWithProgress(ctx context.Context, to destination, protocol string, onConnect func()) (stream *socket.SecureConn, err error) {
+// dialWithProgress is dial with the onSlowConnect of connectTCP.
+func (n *Network) dialWithProgress(ctx context.Context, to destination, protocol string, onSlowConnect func()) (stream *socket.SecureConn, err error) {
 	defer time.AfterFunc(n.ExtendTimeout(relayDelay), func() { n.reportDialFailure(to) }).Stop()
-	conn, err := n.openSocket(ctx, to)
+	conn, err := n.openSocket(ctx, to, onSlowConnect)
 	if err == nil {
-		onConnect()
 		stream, err = n.authenticateSocket(ctx, conn, to, protocol)
 		n.reportRefusal(to, err)
 	}
@@ -47,7 +44,7 @@ func (n *Network) dialWithProgress(ctx context.Context, to destination, protocol
 
 // ProbeDial opens and closes a direct connection to node. Its failure is not among GetDialFailures.
 func (n *Network) ProbeDial(ctx context.Context, node model.NodeID) error {
-	conn, err := n.openSocket(ctx, destination{node: node})
+	conn, err := n.openSocket(ctx, destination{node: node}, nil)
 	if err != nil {
 		return err
 	}
@@ -60,7 +57,7 @@ func (n *Network) ProbeDial(ctx context.Context, node model.NodeID) error {
 func (n *Network) IsRefusing(ctx context.Context, node model.NodeID) bool {
 	ctx, cancel := context.WithTimeout(ctx, n.ExtendTimeout(probeWait))
 	defer cancel()
-	conn, err := n.openSocket(ctx, destination{node: node})
+	conn, err := n.openSocket(ctx, destination{node: node}, nil)
 	if err == nil {
 		conn.Close()
 	}
@@ -80,7 +77,7 @@ func (n *Network) reportDialFailure(to destination) {
 	}
 }
 
-func (n *Network) openSocket(ctx context.Context, to destination) (net.Conn, error) {
+func (n *Network) openSocket(ctx context.Context, to destination, onSlowConnect func()) (net.Conn, error) {
 	if to.relay != 0 {
 		return n.openTunnel(ctx, to.relay, to.node)
 	}
@@ -91,8 +88,7 @@ func (n *Network) openSocket(ctx context.Context, to destination) (net.Conn, err
 			return nil, errors.New("address is unknown")
 		}
 	}
-	dialer := net.Dialer{Timeout: n.ExtendTimeout(connectTimeout), KeepAlive: keepAliveInterval}
-	return dialer.DialContext(ctx, "tcp", address)
+	return n.connectTCP(ctx, address, onSlowConnect)
 }
 
 func (n *Network) authenticateSocket(ctx context.Context, conn net.Conn, to destination, protocol string) (*socket.SecureConn, error) {

@@ -21,6 +21,9 @@ import (
 
 const (
 	handshakeTimeout = 5 * time.Second
+	// queuedHandshakeTimeout applies to frame connections. With a timeout below the delay of the queue, each
+	// dialer would lose its position, or leave just after the server has computed its handshake.
+	queuedHandshakeTimeout = 30 * time.Second
 	// runnableHandshakesPerCore bounds the handshakes that compete with other goroutines.
 	runnableHandshakesPerCore = 2
 	maxQueueDelay             = 300 * time.Millisecond
@@ -54,6 +57,8 @@ func (n *Network) GetHandshakeCounts() HandshakeCounts {
 // waitInHandshakeQueue returns after the earlier handshakes have started and the runnable goroutines have run.
 func (n *Network) waitInHandshakeQueue(ctx context.Context) error {
 	defer time.AfterFunc(n.ExtendTimeout(maxQueueDelay), func() { n.delayedCount.Add(1) }).Stop()
+	overdueTimer := time.AfterFunc(n.ExtendTimeout(relayTimeout), func() { n.isQueueDelayLong.Store(true) })
+	defer overdueTimer.Stop()
 	select {
 	case n.handshakeSlots <- struct{}{}:
 	case <-ctx.Done():
@@ -61,7 +66,15 @@ func (n *Network) waitInHandshakeQueue(ctx context.Context) error {
 	}
 	runtime.Gosched()
 	<-n.handshakeSlots
+	if overdueTimer.Stop() {
+		n.isQueueDelayLong.Store(false)
+	}
 	return nil
+}
+
+// hasHandshakeBacklog reports whether a relayed handshake would time out in the queue.
+func (n *Network) hasHandshakeBacklog() bool {
+	return n.isQueueDelayLong.Load() && len(n.handshakeSlots) == cap(n.handshakeSlots)
 }
 
 // waitInSeedQueue paces the handshakes of callers that dial this node as a seed. An abandoned one uses no turn.
@@ -87,6 +100,8 @@ func (n *Network) secureDialed(ctx context.Context, conn net.Conn, config *tls.C
 	timeout := handshakeTimeout
 	if config.ServerName == clusterHostName {
 		timeout = seedHandshakeTimeout
+	} else if slices.Contains(config.NextProtos, protocolFrames) {
+		timeout = queuedHandshakeTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.ExtendTimeout(timeout))
 	defer cancel()
@@ -115,8 +130,8 @@ func (n *Network) secureAccepted(conn net.Conn) (*socket.SecureConn, error) {
 			if err := n.waitInSeedQueue(hello.Context(), wrapped); err != nil {
 				return nil, err
 			}
-			timeout.Reset(n.ExtendTimeout(handshakeTimeout))
 		}
+		timeout.Reset(n.ExtendTimeout(queuedHandshakeTimeout))
 		if err := n.waitInHandshakeQueue(hello.Context()); err != nil {
 			return nil, err
 		}

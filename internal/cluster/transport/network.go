@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
@@ -72,6 +71,8 @@ type Network struct {
 	dialProblems                             chan model.NodeID
 	dialedCount, acceptedCount, delayedCount atomic.Uint64
 	unverified                               unverifiedConnections
+	// isQueueDelayLong is set when a handshake has been queued for relayTimeout, until one leaves the queue sooner.
+	isQueueDelayLong atomic.Bool
 	// exclusionCount is the number of calls of CloseConnectionsExcept.
 	exclusionCount atomic.Uint64
 
@@ -112,7 +113,7 @@ func NewNetwork(config Config) (*Network, error) {
 	getStreamCountsMethod.Handle(n.mux, n.streams.handleGetStreamCounts)
 	resetStreamMethod.Handle(n.mux, n.streams.handleResetStream)
 	checkTargetMethod.Handle(n.mux, n.handleCheckTarget)
-	pingMethod.HandleInline(n.mux, func(*msgp.Raw) *msgp.Raw { return nil })
+	pingMethod.HandleInline(n.mux, n.handlePing)
 	return n, nil
 }
 
@@ -162,6 +163,13 @@ func (n *Network) Seed(address string) Endpoint { return n.getSeed(destination{s
 // GetUrgentSeed is Seed for a rare call that takes silence for absence. Its handshake skips the queue of joining nodes.
 func (n *Network) GetUrgentSeed(address string) Endpoint {
 	return n.getSeed(destination{seedAddress: address, isUrgent: true})
+}
+
+// CancelSeedDial ends the dial of Seed(address), if one is running, so that it uses no turn in the queue of that seed.
+func (n *Network) CancelSeedDial(address string) {
+	if current := n.getSeed(destination{seedAddress: address}).current.Load(); current != nil && !current.established.Load() {
+		current.conn.Close()
+	}
 }
 
 func (n *Network) getSeed(to destination) *peer {

@@ -28,7 +28,7 @@ const (
 
 // ErrConnecting is wrapped by the Unavailable error of a call that stopped waiting for a
 // dial to a node that has not timed out recently. The node may only be slow, so a caller
-// with no alternative can retry; the dial's own timeouts bound such retries.
+// with no alternative can retry; handshakeTimeout bounds such retries.
 var ErrConnecting = status.Errorf(status.Unavailable, "connection is not established yet")
 
 // ErrRefused is wrapped by the Unavailable error of a call to a node whose machine answers that no
@@ -81,6 +81,8 @@ type peer struct {
 	relayDial atomic.Pointer[relayDial]
 	// streamFailureTime is when a relay last provided a stream connection whose own dial had failed.
 	streamFailureTime atomic.Pointer[time.Time]
+	// hasDialFailed is the result of the last direct dial that this node did not cancel.
+	hasDialFailed atomic.Bool
 
 	mutex                           sync.Mutex
 	accepted                        *Conn
@@ -89,6 +91,13 @@ type peer struct {
 }
 
 func (p *peer) isConnected() bool { return p.current.Load().isUsable() || p.newest.Load().isOpen() }
+
+// IsUnreachable reports whether endpoint has no connection and its last dial has failed. A node that is only slow
+// accepts the TCP connection, so its dial lasts up to queuedHandshakeTimeout.
+func IsUnreachable(endpoint Endpoint) bool {
+	p, isRemote := endpoint.(*peer)
+	return isRemote && p.hasDialFailed.Load() && !p.isConnected()
+}
 
 func (p *peer) call(ctx context.Context, method methodSpec, request message, newResponse func() message) (message, error) {
 	current, err := p.waitForLink(ctx)
@@ -114,7 +123,7 @@ func (p *peer) waitForLink(ctx context.Context) (*link, error) {
 		return latest, nil
 	}
 	cause := context.Cause(current.conn.lifetime)
-	if cause == nil && p.id != 0 && current.waitDuration != probeWait {
+	if cause == nil && p.id != 0 && current.waitDuration != probeWait && time.Since(current.dialStart) < p.network.ExtendTimeout(handshakeTimeout) {
 		return nil, fmt.Errorf("connect to node %v: %w", p.id, ErrConnecting)
 	}
 	cause = cmp.Or(cause, ctx.Err(), context.DeadlineExceeded)
@@ -181,12 +190,14 @@ func (p *peer) startDial(isSuspected bool) *link {
 	}
 	go func() {
 		defer close(next.dialEnded)
-		// A peer that has accepted the socket is reachable, and a relay would only add to its handshakes.
-		relayTimer := time.AfterFunc(p.network.ExtendTimeout(relayDelay), p.startRelayDial)
-		defer relayTimer.Stop()
 		defer time.AfterFunc(p.network.ExtendTimeout(dialWait), func() { p.preferAccepted(next) }).Stop()
+		defer time.AfterFunc(p.network.ExtendTimeout(handshakeTimeout), func() { p.tryAlternativesToDial(next) }).Stop()
 		to := destination{node: p.id, seedAddress: p.seedAddress, isUrgent: p.isUrgent}
-		stream, err := p.network.dialWithProgress(next.conn.lifetime, to, protocolFrames, func() { relayTimer.Stop() })
+		// A peer that has accepted the socket is reachable, and a relay would only add to its handshakes.
+		stream, err := p.network.dialWithProgress(next.conn.lifetime, to, protocolFrames, p.startRelayDial)
+		if next.conn.isOpen() {
+			p.hasDialFailed.Store(err != nil)
+		}
 		if err != nil {
 			failedDials.Inc()
 			next.conn.closeWithCause(err)
@@ -198,6 +209,19 @@ func (p *peer) startDial(isSuspected bool) *link {
 		p.cancelRelayDial()
 	}()
 	return next
+}
+
+// tryAlternativesToDial returns when the dial of overdue has ended. Its link may have failed after the TCP handshake.
+func (p *peer) tryAlternativesToDial(overdue *link) {
+	for {
+		p.preferAccepted(overdue)
+		p.startRelayDial()
+		select {
+		case <-overdue.dialEnded:
+			return
+		case <-time.After(redialBackoff.Max):
+		}
+	}
 }
 
 // preferAccepted ends the dial of slow if the peer has opened a connection.

@@ -33,7 +33,8 @@ const (
 var (
 	// The request of checkTargetMethod is the id of the node for which the caller needs a relay.
 	checkTargetMethod = NewMethod[msgp.Number, msgp.Raw](169)
-	pingMethod        = NewMethod[msgp.Raw, msgp.Raw](170)
+	// The response of pingMethod is true if the node has a handshake backlog, and otherwise nil.
+	pingMethod = NewMethod[msgp.Raw, msgp.Raw](170)
 )
 
 var errNoRelay = errors.New("no other node is connected")
@@ -98,17 +99,29 @@ func (n *Network) dialThroughRelay(ctx context.Context, relay, target model.Node
 	return n.dial(ctx, destination{node: target, relay: relay}, protocol)
 }
 
-// handleCheckTarget fails if this node has evidence that the target does not answer. It never dials,
+func (n *Network) handlePing(*msgp.Raw) *msgp.Raw {
+	if n.hasHandshakeBacklog() {
+		return new(msgp.Raw(msgp.AppendBool(nil, true)))
+	}
+	return nil
+}
+
+// handleCheckTarget fails if this node has evidence that a relayed dial of the target would time out. It never dials,
 // because a failure would make it ask further relays.
 func (n *Network) handleCheckTarget(ctx context.Context, request *msgp.Number) (*msgp.Raw, error) {
 	id, _ := request.Uint() // Any other number is no node's id.
 	target := n.getPeer(model.NodeID(id))
 	conn, current := target.newest.Load(), target.current.Load()
-	if current.isUsable() || current != nil && conn == nil {
+	if current.isUsable() || current != nil && (conn == nil || IsUnreachable(target) && !current.conn.isOpen()) {
 		conn = current.conn
 	}
 	if target.isConnected() {
-		_, _ = pingMethod.Call(ctx, conn, &msgp.Raw{}) // A refusal is an answer too, and silence closes conn.
+		// A refusal is an answer too, and silence closes conn.
+		if response, err := pingMethod.Call(ctx, conn, &msgp.Raw{}); err == nil && len(*response) > 0 {
+			return nil, status.Errorf(status.Unavailable, "handshakes wait more than %v in the queue of node %v", relayTimeout, id)
+		}
+	} else if current != nil && current.conn.isOpen() && time.Since(current.dialStart) > n.ExtendTimeout(relayTimeout) {
+		return nil, status.Errorf(status.Unavailable, "its own dial of node %v has taken more than %v", id, relayTimeout)
 	}
 	if conn != nil && conn.hasClosedSince(time.Now().Add(-suspicionPeriod)) {
 		return nil, status.Errorf(status.Unavailable, "its connection to node %v has failed too: %v", id, context.Cause(conn.lifetime))
@@ -145,7 +158,7 @@ func (n *Network) serveRelay(stream *socket.SecureConn) {
 		return
 	}
 	to := destination{node: model.NodeID(binary.BigEndian.Uint64(target[:]))}
-	outgoing, err := n.openSocket(n.lifetime, to)
+	outgoing, err := n.openSocket(n.lifetime, to, nil)
 	if err != nil {
 		n.reportDialFailure(to)
 		return

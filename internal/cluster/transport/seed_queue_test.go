@@ -38,3 +38,24 @@ func TestNetwork_seedOfARunningClusterQueuesOnlySeedDials(t *testing.T) {
 		return err == nil
 	}, time.Minute, 10*time.Millisecond)
 }
+
+func TestNetwork_CancelSeedDial_endsOnlyARunningDial(t *testing.T) {
+	var cluster [2]*Network
+	for index := range cluster {
+		network, err := NewNetwork(Config{Self: model.NodeID(index + 1), Secret: []byte("secret"), ListenAddress: "127.0.0.1:0", MinTimeout: time.Minute})
+		require.NoError(t, err)
+		defer network.Close()
+		cluster[index] = network
+	}
+	caller, seed := cluster[0], cluster[1]
+	endpoint := caller.Seed(seed.Address()).(*peer)
+	running := endpoint.getLink()
+	caller.CancelSeedDial(seed.Address())
+	<-running.dialEnded
+	require.False(t, IsUnreachable(endpoint))
+
+	seed.Serve()
+	require.Eventually(t, func() bool { return endpoint.getLink().isUsable() }, time.Minute, time.Millisecond)
+	caller.CancelSeedDial(seed.Address())
+	require.True(t, endpoint.isConnected())
+}

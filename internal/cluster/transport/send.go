@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"gitfleet/internal/support/socket"
@@ -22,7 +23,11 @@ const (
 // sendState decides who writes the queue of a Conn. Conn.mutex guards it.
 type sendState struct {
 	// isWriting is set while a sender or the writer goroutine owns the stream's output, and before start.
-	isWriting       bool
+	isWriting bool
+	// isInWrite is set while the writer goroutine may wait for the peer.
+	isInWrite atomic.Bool
+	// hasOldQueue is set by the watchdog if frames await the writer goroutine, and cleared when that takes them.
+	hasOldQueue     bool
 	lastFrameTime   time.Time
 	averageFrameGap time.Duration
 }
@@ -80,7 +85,7 @@ func (c *Conn) IsDelayingPeer() bool {
 // takeQueueAndUnlock returns an empty buffer if no frame is queued.
 func (c *Conn) takeQueueAndUnlock() *buffer {
 	batch := c.openQueueLocked()
-	c.queue = nil
+	c.queue, c.hasOldQueue = nil, false
 	c.queueEmptied.Broadcast()
 	c.mutex.Unlock()
 	writtenBatches.Inc()
@@ -108,7 +113,9 @@ func (c *Conn) writeFrames() error {
 		runtime.Gosched()
 		c.mutex.Lock()
 		batch := c.takeQueueAndUnlock()
+		c.isInWrite.Store(true)
 		_, err := c.stream.Write(batch.data)
+		c.isInWrite.Store(false)
 		releaseBuffer(batch)
 		if err != nil {
 			return err

@@ -127,12 +127,16 @@ func (c *Conn) advanceWatchdog() (failed bool) {
 	w.expectsTraffic, w.hasReceivedSinceMessage = w.expectsTraffic && !received, received
 	// The peer's Raft heartbeats are less than two intervals apart, and make a ping unnecessary.
 	isExempted := !received && !isInUse && !w.wasSilent
+	// The peer cannot answer frames whose writer has had no processor for the whole interval.
+	isExempted = isExempted || !received && c.hasOldQueue && !c.isInWrite.Load()
 	if w.wasSilent = !received; !isExempted && w.recordTick(received) {
 		return true
 	}
-	if !received && !isExempted {
+	// TCP retransmits a ping, so further ones only reveal its loss sooner, and add to the load of a slow peer.
+	if !received && !isExempted && w.silentTicks%2 == 1 {
 		_ = c.enqueueLocked(frameHeader{kind: kindPing}, nil) // A frame without a body always encodes.
 	}
+	c.hasOldQueue = c.queue != nil
 	time.AfterFunc(watchdogInterval, c.checkLiveness)
 	return false
 }
