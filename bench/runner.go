@@ -31,6 +31,7 @@ type runner struct {
 	timeout         time.Duration
 	seed            uint64
 	startAt         int64
+	startFile       string
 	echoPort        int
 	jsonPath        string
 	printsTimeline  bool
@@ -65,6 +66,7 @@ func newScenarioCommand(name, summary string, s scenario.Scenario, addScenarioFl
 	flags.BoolVar(&r.checksReadiness, "check-readiness", false, "avoid unready nodes, as a load balancer does")
 	flags.Uint64Var(&r.seed, "seed", 0, "seed of all content (default: random)")
 	flags.Int64Var(&r.startAt, "start-at", 0, "Unix time at which load starts, for runs from several machines")
+	flags.StringVar(&r.startFile, "start-file", "", "instead of --start-at: create this file after the setup, and start at the Unix time that is then written to it")
 	flags.IntVar(&r.echoPort, "echo-port", 0, "also time eight bare round trips to the echo command on this port of the nodes' machines")
 	flags.StringVar(&r.jsonPath, "json", "", "write the full results to this file")
 	flags.BoolVar(&r.printsTimeline, "timeline", false, "print a row for each second")
@@ -130,7 +132,7 @@ func (r *runner) runTarget(ctx context.Context, t target) error {
 	}
 	run := scenario.Run{
 		Deployment: t.deployment, Recorder: report.NewRecorder(r.name, t.name), Seed: r.seed,
-		CertificateFile: t.certificateFile, SkipCleanup: t.isTemporary,
+		CertificateFile: t.certificateFile, SkipCleanup: t.isTemporary, Start: scenario.Start{File: r.startFile},
 	}
 	if config := r.proxies; t.proxyProgram != "" {
 		config.Program, config.CertificateFile, config.Timeout = t.proxyProgram, t.certificateFile, r.timeout
@@ -140,7 +142,7 @@ func (r *runner) runTarget(ctx context.Context, t target) error {
 		defer run.Proxies.Stop()
 	}
 	if r.startAt != 0 {
-		run.StartAt = time.Unix(r.startAt, 0)
+		run.Start.Time = time.Unix(r.startAt, 0)
 	}
 	if r.echoPort != 0 {
 		run.AddRoundTripControl(r.echoPort)

@@ -42,7 +42,11 @@ func (s *Cold) deriveOpenLoop(run *Run, load Load) Load {
 func (s *Cold) measureActivations(ctx context.Context, sessions *sessionRun, load Load) error {
 	run := sessions.run
 	earlierActivations := make(chan int64, 1)
-	timer := time.AfterFunc(max(0, time.Until(run.StartAt))+load.Warmup, func() {
+	start, err := run.Start.getTime(ctx)
+	if err != nil {
+		return err
+	}
+	timer := time.AfterFunc(max(0, time.Until(start))+load.Warmup, func() {
 		_, activationCount := run.Deployment.CountActors()
 		earlierActivations <- activationCount
 	})

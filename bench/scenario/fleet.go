@@ -43,7 +43,7 @@ func (s *Fleet) measureKill(ctx context.Context, sessions *sessionRun, load Load
 	if victim.PID <= 1 {
 		return errors.New("only a node on this machine can be killed: pass --kill-duration 0")
 	}
-	if err := sessions.separateOwner(victim.ID); err != nil {
+	if err := sessions.separateOwner(ctx, victim.ID); err != nil {
 		return err
 	}
 	run.startNextReport(openLoopLabel + " while " + victim.ID + " is killed")

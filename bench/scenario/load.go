@@ -84,7 +84,11 @@ func (r *Run) applyLoadDuring(ctx context.Context, load Load, step stepFunc, tas
 		if !hasWarmup {
 			<-windowOpened.Done() // The report would omit the task's earlier requests.
 		}
-		if err := sleepUntil(ctx, r.StartAt); err != nil {
+		start, err := r.Start.getTime(ctx)
+		if err != nil {
+			return err
+		}
+		if err := sleepUntil(ctx, start); err != nil {
 			return err
 		}
 		return task(ctx)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 
@@ -9,31 +10,42 @@ import (
 	"gitfleet/internal/model"
 )
 
+const placementClientCount = 128
+
 // ownedShards tells which repositories one node owned at the start of a run. The zero value has none.
 type ownedShards struct {
 	node       string
 	shardCount int
-	isOwned    map[model.ShardID]bool
+	isOwned    []bool // By shard id.
 }
 
 // findOwnedShards asks for the owner of one repository in each shard that names has.
-func (r *Run) findOwnedShards(node string, names []string) (ownedShards, error) {
-	var cluster api.Cluster
-	if err := r.getJSON("/v1/cluster", &cluster); err != nil {
+func (r *Run) findOwnedShards(ctx context.Context, node string, names []string) (ownedShards, error) {
+	shardCount, err := r.getShardCount()
+	if err != nil {
 		return ownedShards{}, err
 	}
-	owned := ownedShards{node: node, shardCount: cluster.ShardCount, isOwned: map[model.ShardID]bool{}}
+	samples := make([]string, shardCount+1)
 	for _, name := range names {
-		shard := model.FindShard(name, owned.shardCount)
-		if _, isKnown := owned.isOwned[shard]; !isKnown {
-			var placement api.Placement
-			if err := r.getJSON("/v1/repos/"+name+"/placement", &placement); err != nil {
-				return ownedShards{}, err
-			}
-			owned.isOwned[shard] = placement.Owner == node
-		}
+		samples[model.FindShard(name, shardCount)] = name
 	}
-	return owned, nil
+	owned := ownedShards{node: node, shardCount: shardCount, isOwned: make([]bool, len(samples))}
+	err = runTasks(ctx, len(samples), placementClientCount, func(_ context.Context, shard int) error {
+		if samples[shard] == "" {
+			return nil
+		}
+		var placement api.Placement
+		err := retryStep(ctx, func() error { return r.getJSON("/v1/repos/"+samples[shard]+"/placement", &placement) })
+		owned.isOwned[shard] = placement.Owner == node
+		return err
+	})
+	return owned, err
+}
+
+func (r *Run) getShardCount() (int, error) {
+	var cluster api.Cluster
+	err := r.getJSON("/v1/cluster", &cluster)
+	return cluster.ShardCount, err
 }
 
 func (o *ownedShards) hasRepository(name string) bool {

@@ -43,8 +43,9 @@ func (r *Run) AddRoundTripControl(echoPort int) {
 		for wait.Sleep(ctx, controlInterval) {
 			controls.Go(func() {
 				control := r.beginAttempt("control: 8 round trips", "", time.Now())
-				control.IsAuxiliary = true
-				_ = control.recordResult(exchangeEchoes(control.node.URL, echoPort)) // The report has the error.
+				node := r.Deployment.PickNode() // The control bypasses the proxies.
+				control.Node, control.IsAuxiliary = node.ID, true
+				_ = control.recordResult(exchangeEchoes(node.URL, echoPort)) // The report has the error.
 			})
 		}
 	})

@@ -47,9 +47,8 @@ type Run struct {
 	Proxies  *deployment.Proxies
 	Recorder *report.Recorder
 	// Seed determines all content.
-	Seed uint64
-	// StartAt, unless it is zero, is when load starts, so that several generators can start together.
-	StartAt time.Time
+	Seed  uint64
+	Start Start
 	// CertificateFile holds the certificate authorities for real git, or is empty.
 	CertificateFile string
 	// SkipCleanup leaves the repositories on a deployment that is about to be discarded.
@@ -92,19 +91,11 @@ func (r *Run) ListReports() []*report.Report {
 func (r *Run) startNextReport(label string) {
 	previous := r.Recorder.GetReport()
 	r.earlierReports = append(r.earlierReports, previous)
-	r.Recorder, r.StartAt = report.NewRecorder(r.earlierReports[0].Scenario+" "+label, previous.Target), time.Time{}
+	r.Recorder, r.Start = report.NewRecorder(r.earlierReports[0].Scenario+" "+label, previous.Target), Start{}
 }
 
 func (r *Run) formatName(format string, arguments ...any) string {
 	return r.namespace + "/" + fmt.Sprintf(format, arguments...)
-}
-
-// waitForStart is called after setup.
-func (r *Run) waitForStart(ctx context.Context) error {
-	if delay := time.Since(r.StartAt); !r.StartAt.IsZero() && delay > 0 {
-		return fmt.Errorf("setup finished %v after the requested start time", delay)
-	}
-	return sleepUntil(ctx, r.StartAt)
 }
 
 // measureWindow runs load as the measured window.

@@ -95,7 +95,7 @@ func (s *Session) runSessions(ctx context.Context, run *Run, measure func(*sessi
 		return err
 	}
 	run.Recorder.RecordPhase("setup", setupStart)
-	if err := r.separateOwner(s.SeparateOwner); err != nil {
+	if err := r.separateOwner(ctx, s.SeparateOwner); err != nil {
 		return err
 	}
 	if err := measure(r, load); err != nil {
@@ -110,7 +110,7 @@ func (s *Session) runSessions(ctx context.Context, run *Run, measure func(*sessi
 	})
 }
 
-func (r *sessionRun) separateOwner(node string) (err error) {
+func (r *sessionRun) separateOwner(ctx context.Context, node string) (err error) {
 	if node == "" {
 		return nil
 	}
@@ -120,7 +120,7 @@ func (r *sessionRun) separateOwner(node string) (err error) {
 			names = append(names, a.ref.repository.name)
 		}
 	}
-	r.run.separated, err = r.run.findOwnedShards(node, names)
+	r.run.separated, err = r.run.findOwnedShards(ctx, node, names)
 	return err
 }
 
