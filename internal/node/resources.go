@@ -2,13 +2,13 @@ package node
 
 import (
 	"context"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/cluster/placement"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker"
 )
@@ -48,7 +48,7 @@ func (n *node) startResourceSampling() func() placement.Resources {
 		_ = unix.Statfs(n.config.DataDirectory, &disk) // After a failure both sizes are 0.
 		return placement.Resources{
 			DiskFreeBytes: int64(disk.Bavail) * disk.Bsize, DiskTotalBytes: int64(disk.Blocks) * disk.Bsize,
-			CPUCount: runtime.GOMAXPROCS(0), UsedMillicores: meter.usedMillicores.Load(),
+			CPUCount: threads.GetLimit(), UsedMillicores: meter.usedMillicores.Load(),
 		}
 	}
 }
