@@ -25,6 +25,7 @@ type leaderState struct {
 	// updateMutex serializes updates of the map and guards the fields below it.
 	updateMutex sync.Mutex
 	detector    *failureDetector
+	downTimes   downTimes
 	// lastJoinTime is not before the start of the term.
 	lastJoinTime time.Time
 	// plannedVersion and plannedWaiting are the last input for which no move was planned.
@@ -105,6 +106,7 @@ func (s *Service) runLeaderRound(context.Context) {
 func (s *Service) updateMap(build func(current *plan.Map, term uint64) (*plan.Update, error)) error {
 	s.leader.updateMutex.Lock()
 	defer s.leader.updateMutex.Unlock()
+	s.leader.downTimes.observeMap(s.getMap().Map, time.Now())
 	group, term, err := s.getLedGroup(model.SystemShard)
 	if err != nil {
 		return err
@@ -143,6 +145,7 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 	if s.leader.detector == nil || s.leader.detector.term != term {
 		s.leader.detector = newFailureDetector(term, now, s.GracePeriod)
 		s.leader.detector.zoneGracePeriod = s.ZoneGracePeriod
+		maps.Copy(s.leader.detector.downSince, s.leader.downTimes.since)
 		s.leader.lastJoinTime = now
 	}
 	clusterTime := s.readPreciseTime(term)
