@@ -161,7 +161,6 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The cost of the fleet scenario](measurements/fleet-scenario.md)
 - [Where the time goes in the main job at full size](measurements/full-size-main-job.md)
 - [Growing a default cluster from three machines](measurements/growth-on-machines.md)
-- [The user's peak on 100 servers, with faults](measurements/peak-on-machines.md)
 - [The cost of one catalog record for each Git landing](measurements/landing-records.md)
 - [The tail of the main job below saturation](measurements/main-job-tail.md)
 - [The cost of the main job](measurements/main-job.md)
@@ -169,6 +168,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Measurements of release 0b2bdf3](measurements/measurements-0b2bdf3.md)
 - [Runs behind the current figures](measurements/measurements.md)
 - [The tail of the mixed scenario](measurements/mixed-scenario.md)
+- [The user's peak on 100 servers, with faults](measurements/peak-on-machines.md)
 - [What stands between plain git and 1.3 times](measurements/plain-git.md)
 - [Bottlenecks on separate machines](measurements/real-machines.md)
 - [Comparisons between releases](measurements/release-comparisons.md)
@@ -292,6 +292,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A full backup was superseded by a concurrent one, and was not continued](bugs/full-backup-overlap-and-continuation.md)
 - [A full log disk lost the audit records of acknowledged changes](bugs/full-log-disk-loses-audit-records.md)
 - [With the log on a full data disk, deletions were refused](bugs/full-log-disk-refuses-deletions.md)
+- [A change of the placement leader restarted every grace period](bugs/grace-period-restarts.md)
 - [A request that stalled before its gzip header could not be evicted](bugs/gzip-header-before-eviction.md)
 - [A healthy fork was told that it can only be deleted](bugs/healthy-fork-reported-lost.md)
 - [The refusal of a hidden object takes longer](bugs/hidden-object-timing.md)
@@ -397,7 +398,6 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A creation got 401, but was applied without an audit record](bugs/refused-creation-applied.md)
 - [A rejected push let a copy apply after a change of owner](bugs/rejected-push-advertisement.md)
 - [Relays lengthen the handshake queue of a slow node](bugs/relays-lengthen-handshake-queue.md)
-- [A change of the placement leader restarted every grace period](bugs/grace-period-restarts.md)
 - [The backup command of 5c1499f omits what cluster version 4 adds](bugs/released-backup-command.md)
 - [A repair could leave the database of a deleted repository](bugs/released-database-copy.md)
 - [A `land` commit from before cluster version 4 can get 504 on repetition](bugs/released-landing-replay.md)
