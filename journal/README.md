@@ -112,6 +112,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The reconnection storm](design/reconnection-storm.md)
 - [Repositories with many refs, and other expensive requests](design/ref-runs.md)
 - [One table of references](design/reference-table.md)
+- [The repair's share of a node](design/repair-share.md)
 - [The replication protocol and its timeouts](design/replication-protocol.md)
 - [Repository databases](design/repository-database.md)
 - [Listing repositories](design/repository-list.md)
@@ -395,6 +396,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A finished recovery was reported as still running](bugs/recovery-misses-new-voter.md)
 - [A forced recovery through a node with an old map banned a running node](bugs/recovery-through-an-old-map.md)
 - [A refused refresh had already changed refs](bugs/refresh-checks-settings-first.md)
+- [Gateways refused requests while a node returned](bugs/refusals-during-return.md)
 - [A creation got 401, but was applied without an audit record](bugs/refused-creation-applied.md)
 - [A rejected push let a copy apply after a change of owner](bugs/rejected-push-advertisement.md)
 - [Relays lengthen the handshake queue of a slow node](bugs/relays-lengthen-handshake-queue.md)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -76,8 +77,16 @@ type DatabaseFile struct {
 
 // ListDatabasePaths returns the path of each repository's database.
 func (n *Node) ListDatabasePaths() []string {
-	paths, _ := filepath.Glob(filepath.Join(n.DataDirectory, "repos", "*", "*.db")) // The pattern is valid.
+	paths, _ := filepath.Glob(filepath.Join(n.DataDirectory, "repos", "[0-9]*", "*.db")) // The pattern is valid.
 	return paths
+}
+
+// HasDiscardedDatabases reports whether a node is still removing the files of a destroyed replica.
+func (d *Deployment) HasDiscardedDatabases() bool {
+	return slices.ContainsFunc(d.Nodes, func(n *Node) bool {
+		paths, _ := filepath.Glob(filepath.Join(n.DataDirectory, "repos", "discarded-*")) // The pattern is valid.
+		return len(paths) > 0
+	})
 }
 
 // ListDatabaseFiles omits the files that are removed during the call.

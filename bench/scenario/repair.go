@@ -130,6 +130,10 @@ func (r *repairRun) measurePhase(ctx context.Context, label string, task func(co
 	fmt.Fprintf(r.output, "%-11s %5.1f s, %5.0f operations/s, p50 %5.1f ms, p99 %6.1f ms, %d refused, %d failed, %.1f cores\n", label, duration.Seconds(),
 		result.GetThroughput(), result.Total.Latency.GetQuantile(0.5).Seconds()*1e3, result.Total.Latency.GetQuantile(0.99).Seconds()*1e3,
 		result.Total.Outcomes[report.Refused], result.Total.Outcomes[report.Failed], result.SumServerCores())
+	if len(result.Errors) > 0 {
+		first := result.Errors[0]
+		fmt.Fprintf(r.output, "  first error: %s via %s at %.1f s: %s\n", first.Operation, first.Node, first.Start.Sub(result.Start).Seconds(), first.Error)
+	}
 	return duration, err
 }
 
@@ -243,6 +247,11 @@ func (r *repairRun) measureReturn(ctx context.Context) error {
 		}
 		return r.waitUntilBalanced(ctx)
 	})
+	if err == nil && r.survivors.HasDiscardedDatabases() {
+		_, err = r.measurePhase(ctx, "removal", func(ctx context.Context) error {
+			return r.waitForCluster(ctx, func(*api.Cluster) bool { return !r.survivors.HasDiscardedDatabases() })
+		})
+	}
 	files, writtenCount := r.victim.ListDatabaseFiles(), 0
 	for file := range files {
 		if !previousFiles[file] {

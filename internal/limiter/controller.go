@@ -34,6 +34,7 @@ func (l *Limiter) endWindow(now time.Duration) {
 	l.cpu.setRate(rate, now)
 	l.disk.setRate(rate, now)
 	rateGauge.Set(rate)
+	l.repair.endWindow(elapsed, isSaturated)
 
 	l.pushes.endWindow(now, l.getMaxPushes())
 	c.slots = l.computeSlots(isSaturated || l.pushes.isStanding.Load(), elapsed)

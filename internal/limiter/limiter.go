@@ -6,6 +6,7 @@
 // serve namespaces and families fairly (bucket.go). One controller sets the rate of the buckets from
 // the latency of interactive work (controller.go, latency.go). Interactive work is refused only
 // while it has a standing queue of its own (operations.go, pushes.go).
+// The repair of replicas has a further share of the CPUs (repair.go).
 //
 // A limiter has no goroutine: its callers advance the controller. See docs/isolation.md.
 package limiter
@@ -45,6 +46,7 @@ type Limiter struct {
 	controller controller
 	operations operationBacklog
 	pushes     pushBacklog
+	repair     repairBudget
 	// uncoveredUntil is when the rate of cpu will have covered the work that was charged without credit
 	// or tokens. That delays only its own family, so it would not limit the first calls of many families.
 	uncoveredUntil time.Duration
@@ -63,7 +65,7 @@ func New(cpuCount int, readSchedulingDelay func() time.Duration) *Limiter {
 	streamCount := l.countStreamSlots()
 	l.streamSlots = scheduler.NewQueue(scheduler.Config{Name: "bulk", Capacity: streamCount, LongCapacity: streamCount, MaxWaiting: scheduler.Unlimited})
 	l.cpu, l.disk = newBucket(l, "cpu"), newBucket(l, "disk")
-	l.controller = newController(l.GetMaxSlots())
+	l.controller, l.repair = newController(l.GetMaxSlots()), repairBudget{share: maxRepairShare}
 	l.pushes = pushBacklog{namespaceCounts: keyCounts{}, familyCounts: keyCounts{}}
 	return l
 }

@@ -23,6 +23,8 @@ const (
 	maxAddedDelay = 10 * time.Millisecond
 	// minElasticShare is the fraction of the node's CPUs that elastic work always gets.
 	minElasticShare = 0.025
+	// maxRepairShare is the fraction that the repair of replicas gets in addition, unless the node is saturated.
+	maxRepairShare = 0.16
 
 	// quantum is the most CPU time that cheap work takes. It is also the time slice of a stream, and
 	// so the longest that a goroutine waits for a processor while those are not saturated.

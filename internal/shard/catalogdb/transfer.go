@@ -32,6 +32,9 @@ func (s *Shard) Export(w io.Writer) error {
 // maxBatchImportBytes of rows stay in memory. Each ingested table costs two syncs, one at a time for the whole node.
 const maxBatchImportBytes = 256 << 10
 
+// importWritebackBytes keeps the table of a large catalog from reaching the disk at once, before a sync of the log.
+const importWritebackBytes = 1 << 20
+
 // Import is another replica's checkpoint, held until Commit. A large one is in a table file, which the shard's next Import replaces.
 type Import struct {
 	shard    *Shard
@@ -90,6 +93,7 @@ func (i *Import) addRow(key string, value []byte) error {
 	if err != nil {
 		return err
 	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: importWritebackBytes})
 	i.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: i.shard.pebble.TableFormat()})
 	// The deletion does not apply to the rows of its own table.
 	err = i.table.DeleteRange([]byte(i.shard.prefix), getPrefixEnd(i.shard.prefix))

@@ -1,6 +1,8 @@
 package catalogdb
 
 import (
+	"bytes"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"runtime"
@@ -8,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/tinylib/msgp/msgp"
+
+	"gitfleet/internal/storage/durable/durabletest"
 )
 
 func measureHeapBytes() int64 {
@@ -37,4 +41,23 @@ func TestReadExport_keepsNoRowsInMemory(t *testing.T) {
 	require.Less(t, measureHeapBytes()-initialBytes, int64(rowCount*rowBytes/4))
 	require.NoError(t, imported.Commit())
 	require.Len(t, db.GetShard(1).Get("a127"), rowBytes)
+}
+
+func TestReadExport_startsTheWritebackOfALargeTable(t *testing.T) {
+	const rowCount, rowBytes = 256, 64 << 10
+	db, err := Open(t.TempDir())
+	require.NoError(t, err)
+	defer db.Close()
+	var export []byte
+	value := make([]byte, rowBytes)
+	for index := range rowCount {
+		_, _ = rand.Read(value) // It never fails.
+		export = msgp.AppendBytes(msgp.AppendString(export, fmt.Sprintf("a%03d", index)), value)
+	}
+	totalBytes, maxDirtyBytes := durabletest.MeasureWrites(t, func() error {
+		_, err := db.GetShard(1).ReadExport(bytes.NewReader(msgp.AppendString(export, "")), func(string, []byte) {})
+		return err
+	})
+	require.GreaterOrEqual(t, totalBytes, rowCount*rowBytes)
+	require.Less(t, maxDirtyBytes, 4*importWritebackBytes)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -21,6 +22,8 @@ const (
 	catalogPath = "/catalogs/"
 	// retainParameter asks for a checkpointExport, and names it. Release 06eae7c sends no name.
 	retainParameter = "retain"
+	// catalogImportKiBCost is the CPU time to decode, compress and index a KiB of rows.
+	catalogImportKiBCost = 4 * time.Microsecond
 )
 
 // serveCatalog streams the rows of a shard's last checkpoint.
@@ -81,6 +84,17 @@ func (w notifyingWriter) Write(data []byte) (int, error) {
 	return w.writer.Write(data)
 }
 
+// pacedExportReader charges the import of a catalog to the limiter. The connection's flow control then paces its export too.
+type pacedExportReader struct {
+	ctx    context.Context
+	reader io.Reader
+}
+
+func (r pacedExportReader) Read(buffer []byte) (int, error) {
+	count, err := r.reader.Read(buffer)
+	return count, cmp.Or(err, waitForRepairCPU(r.ctx, time.Duration(count)*catalogImportKiBCost>>10, count))
+}
+
 // openExport returns the stream of the catalog of source, which retains the databases of that checkpoint until closeExport is called.
 func (r *Replica) openExport(ctx context.Context, source model.NodeID) (export io.Reader, closeExport func(), err error) {
 	if err := r.config.Disk.CheckFreeBytes(diskspace.MinForCheckpoints); err != nil {
@@ -100,7 +114,7 @@ func (r *Replica) openExport(ctx context.Context, source model.NodeID) (export i
 		cancel()
 		return nil, nil, err
 	}
-	return response.Body, func() {
+	return pacedExportReader{ctx, response.Body}, func() {
 		defer cancel()
 		defer time.AfterFunc(transport.ShortTimeout, cancel).Stop()
 		defer response.Body.Close()

@@ -28,7 +28,3 @@ func (r *Replica) changeDatabaseEntry(dataDirectory string, id model.RepoID, cha
 	r.databaseScanSignal.Notify() // It copies the other databases that were left out.
 	return change()
 }
-
-func (r *Replica) removeShardDirectory() error {
-	return durable.RemoveOrQuarantineDirectory(repodb.GetShardDirectory(r.config.DataDirectory, r.id), getCopyDirectory(r.config.DataDirectory))
-}

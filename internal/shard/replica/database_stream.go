@@ -22,7 +22,6 @@ import (
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/failpoint"
-	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/threads"
 	"gitfleet/internal/worker/repodb"
@@ -38,23 +37,29 @@ import (
 const (
 	databaseBatchPath = "/databases"
 	databaseBatchSize = 256
-	// maxUnsyncedBytes bounds the writeback that a sync of the log can wait for.
-	maxUnsyncedBytes  = 4 << 20
-	streamBufferBytes = 64 << 10
+	// A batch buffers storeThresholdBytes of files in memory, and then writes and syncs them under Store.streamWriteSlot.
+	// That bounds the writeback that a sync of the log can wait for, however many batches run.
+	storeThresholdBytes = 1 << 20
+	streamBufferBytes   = 64 << 10
 
 	// The CPU time of each step for a small file.
-	databaseReadCost   = 20 * time.Microsecond
-	databaseVerifyCost = 150 * time.Microsecond
-	databaseWriteCost  = 50 * time.Microsecond
+	databaseReadCost  = 20 * time.Microsecond
+	journalVerifyCost = 10 * time.Microsecond
+	tablesVerifyCost  = 150 * time.Microsecond
+	databaseWriteCost = 50 * time.Microsecond
 )
 
-// repairLimiterKey makes the repairs of a node one flow of its elastic work.
-var repairLimiterKey = scheduler.NewKey(".repair/")
-
-// waitForRepairCPU lets small requests precede work of fixedCost on a file of byteCount bytes.
+// waitForRepairCPU precedes work of fixedCost on a file of byteCount bytes.
 func waitForRepairCPU(ctx context.Context, fixedCost time.Duration, byteCount int) error {
 	threads.RequestAll()
-	return limiter.Get().WaitForCPU(ctx, repairLimiterKey, fixedCost+limiter.EstimateWriteCost(int64(byteCount)))
+	return limiter.Get().WaitForRepair(ctx, fixedCost+limiter.EstimateWriteCost(int64(byteCount)))
+}
+
+func estimateVerifyCost(content []byte) time.Duration {
+	if repodb.HasEmptyTables(content) {
+		return journalVerifyCost
+	}
+	return journalVerifyCost + tablesVerifyCost
 }
 
 func (s *Store) serveDatabaseBatch(w http.ResponseWriter, request *http.Request) error {
@@ -112,11 +117,17 @@ type databaseBatch struct {
 	remaining []model.LayerID
 	content   []byte
 
-	// dataDirectory receives the copies. unsynced lists those that files has not synced.
+	// dataDirectory receives the copies.
 	dataDirectory string
 	files         *durable.Batch
-	unsynced      []model.RepoID
-	unsyncedBytes int
+	// received lists the verified copies that are not stored yet. receivedContent is their concatenation.
+	received        []receivedFile
+	receivedContent []byte
+}
+
+type receivedFile struct {
+	id   model.RepoID
+	size int
 }
 
 // keepStoredFiles syncs the local files that are right, and returns the databases whose file is absent, outdated or damaged.
@@ -137,7 +148,7 @@ func (b *databaseBatch) keepStoredFiles(ctx context.Context, layerIDs []model.La
 			continue
 		}
 		b.content, err = repodb.ReadContent(b.config.DataDirectory, layerID.Repo, b.content)
-		if err := waitForRepairCPU(ctx, databaseReadCost+databaseVerifyCost, len(b.content)); err != nil {
+		if err := waitForRepairCPU(ctx, databaseReadCost+estimateVerifyCost(b.content), len(b.content)); err != nil {
 			return nil, err
 		}
 		if err == nil {
@@ -178,23 +189,28 @@ func (b *databaseBatch) copyFiles(ctx context.Context, source model.NodeID, laye
 	if err := b.openDirectory(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, b.syncFiles(), b.files.Close()) }()
+	defer func() { err = errors.Join(err, b.files.Close()) }()
 	reader := bufio.NewReaderSize(response.Body, streamBufferBytes)
 	for _, layerID := range layerIDs {
 		if err := b.readContent(reader); err != nil {
 			return status.Errorf(status.Unavailable, "read the database of repository %s from node %v: %v", layerID.Repo, source, err)
 		}
-		if err := waitForRepairCPU(ctx, databaseVerifyCost+databaseWriteCost, len(b.content)); err != nil {
+		if err := waitForRepairCPU(ctx, estimateVerifyCost(b.content)+databaseWriteCost, len(b.content)); err != nil {
 			return err
 		}
 		if repodb.VerifyContent(b.content, layerID) != nil || b.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil {
 			b.remaining = append(b.remaining, layerID)
-		} else if err := b.writeFile(layerID.Repo); err != nil {
-			return err
+			continue
+		}
+		b.received, b.receivedContent = append(b.received, receivedFile{layerID.Repo, len(b.content)}), append(b.receivedContent, b.content...)
+		if len(b.receivedContent) >= storeThresholdBytes {
+			if err := b.storeReceivedFiles(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	_, err = io.Copy(io.Discard, reader) // The connection is reused only after the end of the response.
-	return err
+	return errors.Join(err, b.storeReceivedFiles(ctx))
 }
 
 func (b *databaseBatch) openDirectory() (err error) {
@@ -228,7 +244,28 @@ func (b *databaseBatch) readContent(reader io.Reader) error {
 	return err
 }
 
-func (b *databaseBatch) writeFile(id model.RepoID) error {
+// storeReceivedFiles writes and syncs the received files.
+func (b *databaseBatch) storeReceivedFiles(ctx context.Context) error {
+	if len(b.received) == 0 {
+		return nil
+	}
+	if err := b.store.streamWriteSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer b.store.streamWriteSlot.Release(1)
+	received, content := b.received, b.receivedContent
+	b.received, b.receivedContent = received[:0], content[:0]
+	for index, file := range received {
+		if err := b.writeFile(file.id, content[:file.size]); err != nil {
+			return errors.Join(err, b.syncFiles(received[:index]))
+		}
+		content = content[file.size:]
+	}
+	failpoint.WaitIfHeld(failpoint.DatabaseBatchSync)
+	return b.syncFiles(received)
+}
+
+func (b *databaseBatch) writeFile(id model.RepoID, content []byte) error {
 	path := repodb.GetPath(b.dataDirectory, id)
 	err := b.changeDatabaseEntry(b.dataDirectory, id, func() error {
 		if b.dataDirectory == b.config.DataDirectory && b.hasState() { // A checkpoint may have written the file.
@@ -239,33 +276,24 @@ func (b *databaseBatch) writeFile(id model.RepoID) error {
 				return err
 			}
 		}
-		return repodb.WriteContent(b.dataDirectory, id, b.content)
+		return repodb.WriteContent(b.dataDirectory, id, content)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		b.files.Add(path)
 	}
-	b.files.Add(path)
-	b.unsynced = append(b.unsynced, id)
-	if b.unsyncedBytes += len(b.content); b.unsyncedBytes < maxUnsyncedBytes {
-		return nil
-	}
-	return b.syncFiles()
+	return err
 }
 
-// syncFiles removes the files after a failure, because the next fetch would find them intact in the page cache.
-func (b *databaseBatch) syncFiles() error {
-	if len(b.unsynced) > 0 {
-		failpoint.WaitIfHeld(failpoint.DatabaseBatchSync)
-	}
+// syncFiles removes the written files after a failure, because the next fetch would find them intact in the page cache.
+func (b *databaseBatch) syncFiles(written []receivedFile) error {
 	err := b.files.Sync()
 	if err == nil {
-		snapshotDatabaseCounter.WithLabelValues("streamed").Add(float64(len(b.unsynced)))
-	} else {
-		for _, id := range b.unsynced {
-			err = errors.Join(err, repodb.Remove(b.dataDirectory, id))
-		}
-		b.databaseScanSignal.Notify() // A checkpoint may have written one of them since.
+		snapshotDatabaseCounter.WithLabelValues("streamed").Add(float64(len(written)))
+		return nil
 	}
-	b.unsynced, b.unsyncedBytes = b.unsynced[:0], 0
+	for _, file := range written {
+		err = errors.Join(err, repodb.Remove(b.dataDirectory, file.id))
+	}
+	b.databaseScanSignal.Notify() // A checkpoint may have written one of them since.
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	metrics "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/cluster/multiraft"
@@ -123,7 +124,7 @@ func TestStreamDatabases_leavesTheFilesOfAReplicaWithState(t *testing.T) {
 
 	// The replica began to apply its log during a batch.
 	batch := &databaseBatch{Replica: f.Replica, dataDirectory: f.config.DataDirectory, stored: map[string]bool{f.getPath(0): true}}
-	require.Equal(t, status.Unavailable, status.GetCode(batch.writeFile(local.Repo)))
+	require.Equal(t, status.Unavailable, status.GetCode(batch.writeFile(local.Repo, nil)))
 	stored, err := os.ReadFile(f.getPath(0))
 	require.NoError(t, err)
 	require.Equal(t, content, string(stored))
@@ -169,6 +170,32 @@ func TestStreamDatabases_syncsOrRemovesEveryFile(t *testing.T) {
 			}
 			return runStream()
 		})
+	}
+}
+
+func TestStreamDatabases_boundsTheUnsyncedFilesOfAllBatchesTogether(t *testing.T) {
+	f := newStreamFixture(t, databaseBatchSize+databaseBatchSize/2)
+	info, err := os.Stat(repodb.GetPath(f.sourceDirectory, f.databases[0].Repo))
+	require.NoError(t, err)
+	readSyncedCount := func() int {
+		var metric metrics.Metric
+		require.NoError(t, snapshotDatabaseCounter.WithLabelValues("streamed").Write(&metric))
+		return int(metric.GetCounter().GetValue())
+	}
+	initialCount, maxUnsyncedCount := readSyncedCount(), 0
+	result := make(chan error, 1)
+	go func() {
+		_, err := f.streamDatabases(t.Context(), 1, f.databases, nil)
+		result <- err
+	}()
+	for len(result) == 0 {
+		paths, _ := listPaths(filepath.Dir(f.getPath(0))) // This precedes the count, so a delay can only lower the difference.
+		maxUnsyncedCount = max(maxUnsyncedCount, len(paths)-(readSyncedCount()-initialCount))
+	}
+	require.NoError(t, <-result)
+	require.LessOrEqual(t, maxUnsyncedCount, storeThresholdBytes/int(info.Size())+1)
+	for _, layerID := range f.databases {
+		require.NoError(t, repodb.CheckStoredSeq(f.config.DataDirectory, layerID))
 	}
 }
 

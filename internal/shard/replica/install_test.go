@@ -1,15 +1,18 @@
 package replica
 
 import (
+	"maps"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/cluster/transport/transporttest"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/storage/diskspace"
@@ -69,4 +72,32 @@ func TestFetchSnapshot_replacesTheCatalogOnlyWhenItIsInstalled(t *testing.T) {
 	require.NoError(t, r.Destroy())
 	require.Equal(t, 2, observer.resetCount)
 	require.Empty(t, r.store.ListStoredShards())
+}
+
+// readElasticCost returns the CPU time that this process has charged to the limiter in the windows that have ended.
+func readElasticCost(t *testing.T) (total time.Duration) {
+	limiter.Get().HasInteractiveWork() // Any call ends a window that is due.
+	families, err := prometheus.DefaultGatherer.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == "gitfleet_elastic_cost_seconds_total" {
+			for _, metric := range family.GetMetric() {
+				total += time.Duration(metric.GetCounter().GetValue() * float64(time.Second))
+			}
+		}
+	}
+	return total
+}
+
+func TestFetchSnapshot_chargesTheCatalogToTheLimiter(t *testing.T) {
+	const catalogKiB = 32 << 10
+	cluster := new(transporttest.Cluster)
+	source, r := openStoredReplica(t, cluster, 1, ignoringObserver{}), openStoredReplica(t, cluster, 2, ignoringObserver{})
+	require.NoError(t, source.rows.Write(multiraft.Position{Index: 5, Term: 1}, maps.All(map[string][]byte{"unused": make([]byte, catalogKiB<<10)})))
+	initialCost := readElasticCost(t)
+	require.Eventually(t, func() bool {
+		_, _, err := r.FetchSnapshot(t.Context(), 1) // A dial can time out on a busy machine.
+		return err == nil
+	}, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return readElasticCost(t)-initialCost >= catalogKiB*catalogImportKiBCost }, time.Minute, 10*time.Millisecond)
 }

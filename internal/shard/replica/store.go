@@ -28,6 +28,7 @@ import (
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb"
@@ -61,6 +62,8 @@ type Store struct {
 	databaseWriteSlots *semaphore.Weighted
 	tableCreations     *rate.Limiter
 	databaseScanSlots  *semaphore.Weighted
+	streamWriteSlot    *semaphore.Weighted
+	directoryRemoval   wait.Task
 	sourceSlots        sync.Map // model.NodeID -> sourceSlots
 	exportReleases     sync.Map // The value of retainParameter -> context.CancelFunc
 }
@@ -79,8 +82,9 @@ func Open(config Config) (*Store, error) {
 		config: config, catalogs: catalogs, stopLoops: cancel,
 		replaySlots: semaphore.NewWeighted(maxConcurrentReplays), databaseWriteSlots: semaphore.NewWeighted(maxConcurrentDatabaseWrites),
 		tableCreations:    rate.NewLimiter(tableCreationsPerSecond, maxTableCreationBurst),
-		databaseScanSlots: semaphore.NewWeighted(maxConcurrentDatabaseScans),
+		databaseScanSlots: semaphore.NewWeighted(maxConcurrentDatabaseScans), streamWriteSlot: semaphore.NewWeighted(1),
 	}
+	s.startDirectoryRemoval(ctx)
 	go s.runScrub(ctx)
 	go s.watchDiskPressure(ctx)
 	return s, nil
@@ -105,6 +109,7 @@ func (s *Store) RegisterMethods(workerMux *transport.Mux) {
 // Close stops the replicas' background work. It follows the host's Close.
 func (s *Store) Close() error {
 	s.stopLoops()
+	s.directoryRemoval.Stop()
 	for _, value := range s.replicas.Range {
 		value.(*Replica).stop()
 	}

@@ -32,7 +32,8 @@ func (ignoringObserver) OnExpiryChange(int64)   {}
 
 // newTestReplica returns a replica of shard 1 without a Raft group or background work.
 func newTestReplica(t *testing.T, config Config, rows catalog.Store) *Replica {
-	r := &Replica{id: 1, config: config, store: &Store{config: config, databaseScanSlots: semaphore.NewWeighted(1)}, observer: ignoringObserver{}, ctx: t.Context(), watchers: map[model.RepoID]*watcher{}}
+	store := &Store{config: config, databaseScanSlots: semaphore.NewWeighted(1), streamWriteSlot: semaphore.NewWeighted(1)}
+	r := &Replica{id: 1, config: config, store: store, observer: ignoringObserver{}, ctx: t.Context(), watchers: map[model.RepoID]*watcher{}}
 	r.store.replicas.Store(r.id, r)
 	r.extents.reset()
 	r.catalog = catalog.New(rows, 0, r)

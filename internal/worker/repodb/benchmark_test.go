@@ -52,6 +52,22 @@ func BenchmarkWrite(b *testing.B) {
 	}))
 }
 
+func BenchmarkVerifyContent(b *testing.B) {
+	tables, journal := newHistory(b, 1, 1, sessionPackBytes, 1000), newHistory(b, 1, 1, sessionPackBytes, 1000)
+	require.NoError(b, tables.checkpoint(1, 1))
+	require.NoError(b, CreateShardDirectory(GetShardDirectory(journal.directory, journal.repo.Shard())))
+	_, err := CreateWithJournal(journal.directory, journal.newRequest(1, 1))
+	require.NoError(b, err)
+	for name, h := range map[string]*history{"tables": tables, "journal": journal} {
+		content := h.readFile()
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				require.NoError(b, VerifyContent(content, model.LayerID{Repo: h.repo, Seq: 1}))
+			}
+		})
+	}
+}
+
 func BenchmarkLoad(b *testing.B) {
 	for name, tableSeq := range map[string]uint64{"tables": 29, "journal": 1} {
 		h := newHistory(b, 1, 30, sessionPackBytes, 1000)

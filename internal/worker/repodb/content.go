@@ -51,13 +51,19 @@ func WriteContent(dataDirectory string, repo model.RepoID, content []byte) error
 	return err
 }
 
+// HasEmptyTables reports whether the pages of a file that starts with prefix are exactly those that CreateWithJournal writes.
+func HasEmptyTables(prefix []byte) bool {
+	template, err := getTemplate()
+	return err == nil && bytes.HasPrefix(prefix, template) // The header has the number of pages.
+}
+
 // VerifyContent is Verify for a file in memory. It fails with another code than status.Corrupt if the
 // tables are ahead of layerID, or if a later release may have written the file.
 func VerifyContent(content []byte, layerID model.LayerID) error {
 	if version := sqlitefile.ReadUserVersion(content); version > SchemaVersion {
 		return status.Errorf(status.Unavailable, "the database of repository %s has the schema version %d", layerID.Repo, version)
 	}
-	r := &reader{checksumSeed: computeChecksumSeed(layerID.Repo), source: -1, fileSize: int64(len(content))}
+	r := &reader{checksumSeed: computeChecksumSeed(layerID.Repo), source: -1, fileSize: int64(len(content)), hasEmptyTables: HasEmptyTables(content)}
 	var err error
 	if sqlitefile.ReadUserVersion(content) == 0 {
 		err = sqlitefile.ErrInvalid

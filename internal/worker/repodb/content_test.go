@@ -26,6 +26,7 @@ func TestVerifyContent_acceptsExactlyWhatVerifyAccepts(t *testing.T) {
 		intact, err := ReadContent(h.directory, h.repo, nil)
 		require.NoError(t, err)
 		require.NoError(t, VerifyContent(intact, layerID))
+		require.Equal(t, tableSeq == 0, HasEmptyTables(intact), "only VerifyContent omits SQLite's check of such a file")
 		for round := range 600 {
 			damaged := slices.Clone(intact)
 			offset := random.IntN(len(damaged)) >> (round % 3 * 3) // Most checks are of the first pages.

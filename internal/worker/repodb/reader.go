@@ -35,6 +35,8 @@ type reader struct {
 	image     pagemap.Image
 	pages     *sqlitefile.File
 	hasChunks bool
+	// hasEmptyTables is set only by VerifyContent.
+	hasEmptyTables bool
 	// tableVersion is the newest version in the tables. The encoded effects in journal follow it.
 	tableVersion version
 	journal      [][]byte

@@ -41,9 +41,11 @@ func (r *reader) verifyTables(repo model.RepoID, omitsEvents bool) error {
 	} else if writeVersion[0] != expectedWriteVersion {
 		return status.Errorf(status.Corrupt, "the write version is %d, expected %d", writeVersion[0], expectedWriteVersion)
 	}
-	verifyStructure := func(db *database) error { return db.verifyStructure(omitsEvents) }
-	if err := withMountedDatabase(&r.image, readParameters, repo, r.hasChunks, verifyStructure); err != nil {
-		return err
+	if !r.hasEmptyTables { // This process's SQLite has produced those bytes itself, and opening it takes most of the time.
+		verifyStructure := func(db *database) error { return db.verifyStructure(omitsEvents) }
+		if err := withMountedDatabase(&r.image, readParameters, repo, r.hasChunks, verifyStructure); err != nil {
+			return err
+		}
 	}
 	return cmp.Or(r.verifyRows(), r.scanDroppedTargets(func(uint64, []byte) error { return nil }))
 }
