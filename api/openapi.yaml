@@ -633,10 +633,11 @@ paths:
       operationId: recreateShard
       summary: Recreate a shard empty after the loss of all its replicas
       parameters:
+        - { name: survivors, in: query, description: "The number of running nodes, including those on empty disks. It is required if shard 0 has no leader.", schema: { type: integer, minimum: 1 } }
         - { $ref: "#/components/parameters/IdempotencyKey" }
       responses:
         "204":
-          description: The shard has a leader and no repository. The request is refused with 409 if a replica has data, or a node that is not lost does not answer.
+          description: The shard has a leader and no repository. The request is refused with 409 if a replica has data, a node that is not lost does not answer, or the serving node knows fewer survivors.
         default: { $ref: "#/components/responses/Error" }
   /v1/openapi.yaml:
     get:

@@ -58,8 +58,13 @@ func (c *Client) ForceRecover(ctx context.Context, survivorCount int, lost ...st
 }
 
 // RecreateShard starts shard again without any repository, after all its replicas were lost.
-func (c *Client) RecreateShard(ctx context.Context, shard uint32) error {
+// It changes nothing if the serving node knows fewer than survivorCount running nodes. That may be 0 while shard 0 has a leader.
+func (c *Client) RecreateShard(ctx context.Context, shard uint32, survivorCount int) error {
+	recreation := &request{method: http.MethodPost, path: fmt.Sprintf("/v1/cluster/shards/%d/recreate", shard)}
+	if survivorCount != 0 {
+		recreation.query = buildQuery("survivors", strconv.Itoa(survivorCount))
+	}
 	waiting, closeConnections := c.withoutResponseTimeout()
 	defer closeConnections()
-	return waiting.sendMutation(ctx, http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/recreate", shard), nil, nil)
+	return waiting.sendWithKey(ctx, recreation, nil, nil)
 }

@@ -88,6 +88,6 @@ func TestClient_waitsForASlowRecoveryCommand(t *testing.T) {
 		require.NoError(t, err)
 		_, err = c.ForceRecover(t.Context(), 1, "n1", "n2")
 		require.NoError(t, err)
-		require.ErrorContains(t, c.RecreateShard(t.Context(), 1), "answered 200 OK") // A node would send 204.
+		require.ErrorContains(t, c.RecreateShard(t.Context(), 1, 0), "answered 200 OK") // A node would send 204.
 	})
 }

@@ -59,5 +59,11 @@ func (s *Server) recreateShard(c *call) error {
 	if err != nil || shard < 0 || shard > shardCount {
 		return status.Errorf(status.Invalid, "shard is %.40q: expected an integer from 0 to %d", text, shardCount)
 	}
-	return s.changeCluster(c, http.StatusNoContent, func() error { return s.config.Cluster.RecreateShard(c.ctx, model.ShardID(shard)) })
+	survivorCount := 0
+	if c.query.Has("survivors") {
+		if survivorCount, err = c.parseSurvivorCount(); err != nil {
+			return err
+		}
+	}
+	return s.changeCluster(c, http.StatusNoContent, func() error { return s.config.Cluster.RecreateShard(c.ctx, model.ShardID(shard), survivorCount) })
 }

@@ -28,9 +28,9 @@ func (s *Server) forceRecover(c *call) error {
 	if slices.Contains(lost, "") {
 		return status.Errorf(status.Invalid, "lost is %.100q: expected the names of the nodes whose disks are given up, separated by commas", c.query.Get("lost"))
 	}
-	survivorCount, err := strconv.Atoi(c.query.Get("survivors"))
-	if err != nil || survivorCount < 1 {
-		return status.Errorf(status.Invalid, "survivors is %.100q: expected the number of nodes that are running on their own disks", c.query.Get("survivors"))
+	survivorCount, err := c.parseSurvivorCount()
+	if err != nil {
+		return err
 	}
 	if !acceptsDataLoss {
 		return status.Errorf(status.Invalid, "writes that only the lost nodes store will be lost: confirm with accept_data_loss=true")
@@ -46,6 +46,14 @@ func (s *Server) forceRecover(c *call) error {
 		return status.Errorf(status.OutcomeUnknown, "the shards are recovered; repeat the command to list the unreadable repositories: %v", err)
 	}
 	return c.sendJSON(http.StatusOK, result)
+}
+
+func (c *call) parseSurvivorCount() (int, error) {
+	count, err := strconv.Atoi(c.query.Get("survivors"))
+	if err != nil || count < 1 {
+		return 0, status.Errorf(status.Invalid, "survivors is %.100q: expected the number of nodes that are running on their own disks", c.query.Get("survivors"))
+	}
+	return count, nil
 }
 
 // checkRecoveryID lets a load balancer exclude the nodes that a forced recovery has banned, which

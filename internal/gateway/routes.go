@@ -74,7 +74,7 @@ func (s *Server) listRoutes() []route {
 		{"POST", "/v1/cluster/nodes/{node}/maintenance", auth.Administer, s.setMaintenance, gitservice.OperatorWork, "duration_seconds"},
 		{"DELETE", "/v1/cluster/nodes/{node}", auth.Administer, s.removeNode, gitservice.OperatorWork, "accept_data_loss"},
 		{"POST", forceRecoverPath, auth.Administer, s.forceRecover, gitservice.RecoveryWork, "lost survivors accept_data_loss"},
-		{"POST", "/v1/cluster/shards/{shard}/recreate", auth.Administer, s.recreateShard, gitservice.RecoveryWork, ""},
+		{"POST", "/v1/cluster/shards/{shard}/recreate", auth.Administer, s.recreateShard, gitservice.RecoveryWork, "survivors"},
 	}
 }
 

@@ -55,7 +55,7 @@ type Cluster interface {
 	GetNodeURL(model.NodeID) string
 	GetRecoveryID() string
 	HasRecovery(id string) bool
-	RecreateShard(ctx context.Context, shard model.ShardID) error
+	RecreateShard(ctx context.Context, shard model.ShardID, survivorCount int) error
 }
 
 // Config configures a Server.

@@ -29,7 +29,9 @@ More are accepted, because replacements join as soon as shard 0 has a leader, an
 | Refuse through a node that has had no placement leader since its start | After a power loss that is every node, and a partitioned node has an old map without a restart |
 | Require the count only while shard 0 has no leader | The command would change its syntax during the emergency |
 
-`recreate-shard` has no count. The manual runs it after `force-recover`, which has then admitted every survivor, and it keeps the wait of 3 s.
+`recreate-shard` at first had no count, because the manual runs it after `force-recover`. Nothing enforced that order. Through a node with an old map and no replicas, it started a shard empty and
+banned the unreachable member that had the data. It now takes `--survivors`, and requires it while shard 0 has no leader. Unlike for `force-recover`, that is the rare case.
+Test: `TestRecreateShard_throughANodeWithAnOldMapBansNoUnreachableMember`.
 
 ## Other faults of the command
 

@@ -57,7 +57,7 @@ func TestRestore_namesTheForksThatInheritFromARecreatedShard(t *testing.T) {
 		// Each request is refused if no shard needs it.
 		_ = f.Nodes[0].TryCall(http.MethodPost, "/v1/cluster/force-recover?accept_data_loss=true&survivors=1&lost="+strings.Join(lostNodes, ","), nil, nil)
 		for shard := range shardCount + 1 {
-			_ = f.Nodes[0].TryCall(http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/recreate", shard), nil, nil)
+			_ = f.Nodes[0].TryCall(http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/recreate?survivors=%d", shard, len(f.Nodes)), nil, nil)
 		}
 		return f.Nodes[0].TryCall(http.MethodGet, "/v1/repos?namespace=team", nil, nil)
 	})

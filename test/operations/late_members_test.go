@@ -3,6 +3,7 @@ package operations
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -92,6 +93,38 @@ func TestForceRecover_throughANodeWithAnOldMapBansNoUnreachableMember(t *testing
 	testcluster.WaitUntil(t, func() error { return later.TryCall(http.MethodPost, path, nil, nil) })
 	data.verifyClones(stale.Client)
 	data.pushCommits(later.Client)
+}
+
+// The only node with a map has lost its replicas, and does not know the member that has the data.
+func TestRecreateShard_throughANodeWithAnOldMapBansNoUnreachableMember(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{"--grace-period=1s"}})
+	emptied, stale := slices.Clone(c.Nodes[:2]), c.Nodes[2]
+	stale.Stop()
+	later := c.AddNode()
+	c.WaitUntilBalanced()
+	later.Pause()
+	for _, node := range emptied {
+		node.Kill()
+		node.RemoveData()
+	}
+	for _, directory := range []string{"log", "catalog"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(stale.DataDirectory, directory)))
+	}
+	startNodes(stale, emptied[0], emptied[1])
+	for path, expected := range map[string]string{
+		"/v1/cluster/shards/1/recreate": "--survivors COUNT", getRecreationPath(1, len(c.Nodes)): "knows 3 of the 4 expected survivors",
+	} {
+		testcluster.WaitUntil(t, func() error {
+			err := stale.TryCall(http.MethodPost, path, nil, nil)
+			require.Error(t, err)
+			if strings.Contains(err.Error(), expected) {
+				return nil
+			}
+			return err
+		})
+	}
+	require.Empty(t, stale.GetStatus().RecoveryID)
 }
 
 // The shard keeps its leader, but only the former disk of a running node had one of its packs.

@@ -14,8 +14,8 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-func getRecreationPath(shard model.ShardID) string {
-	return fmt.Sprintf("/v1/cluster/shards/%d/recreate", shard)
+func getRecreationPath(shard model.ShardID, survivorCount int) string {
+	return fmt.Sprintf("/v1/cluster/shards/%d/recreate?survivors=%d", shard, survivorCount)
 }
 
 func waitUntilDemoted(c *testcluster.Cluster, node *testcluster.Node) {
@@ -140,7 +140,7 @@ func TestRecreateShard_makesItsNamesUsableAgain(t *testing.T) {
 	c.WaitUntilBalanced()
 	data := createDataset(t, c.Nodes[0].Client)
 	name := data.parents[lostShard-1]
-	require.Equal(t, http.StatusConflict, c.Nodes[0].Send(http.MethodPost, getRecreationPath(lostShard), nil).StatusCode)
+	require.Equal(t, http.StatusConflict, c.Nodes[0].Send(http.MethodPost, getRecreationPath(lostShard, len(c.Nodes)), nil).StatusCode)
 	var previous api.Repository
 	c.Nodes[0].Call(http.MethodGet, "/v1/repos/"+name, nil, &previous)
 	var lost []*testcluster.Node
@@ -152,7 +152,7 @@ func TestRecreateShard_makesItsNamesUsableAgain(t *testing.T) {
 		node.Kill()
 	}
 	gateway := c.GetRunningNode()
-	require.Equal(t, http.StatusConflict, gateway.Send(http.MethodPost, getRecreationPath(lostShard), nil).StatusCode)
+	require.Equal(t, http.StatusConflict, gateway.Send(http.MethodPost, getRecreationPath(lostShard, len(c.Nodes)-len(lost)), nil).StatusCode)
 	for _, node := range lost {
 		node.RemoveData()
 		node.Start()
@@ -160,9 +160,9 @@ func TestRecreateShard_makesItsNamesUsableAgain(t *testing.T) {
 	for _, node := range lost {
 		testcluster.WaitUntil(t, func() error { return node.TryCall(http.MethodGet, "/v1/cluster", nil, nil) })
 	}
-	gateway.Call(http.MethodPost, getRecreationPath(lostShard), nil, nil)
+	gateway.Call(http.MethodPost, getRecreationPath(lostShard, len(c.Nodes)), nil, nil)
 	for shard := range model.ShardID(shardCount + 1) {
-		require.Contains(t, []int{http.StatusNoContent, http.StatusConflict}, gateway.Send(http.MethodPost, getRecreationPath(shard), nil).StatusCode)
+		require.Contains(t, []int{http.StatusNoContent, http.StatusConflict}, gateway.Send(http.MethodPost, getRecreationPath(shard, len(c.Nodes)), nil).StatusCode)
 	}
 	c.WaitUntilHealthy()
 
@@ -190,7 +190,7 @@ func TestRecreateShard_refillsTheSystemShardFromTheCachedMap(t *testing.T) {
 		node.Start()
 		testcluster.WaitUntil(t, func() error { return node.TryCall(http.MethodGet, "/v1/cluster", nil, nil) })
 	}
-	c.GetNode(holders[0]).Call(http.MethodPost, getRecreationPath(model.SystemShard), nil, nil)
+	c.GetNode(holders[0]).Call(http.MethodPost, getRecreationPath(model.SystemShard, len(c.Nodes)), nil, nil)
 	require.Equal(t, clusterID, c.WaitUntilHealthy().ID)
 	c.AddNode()
 	data.verifyClones(lost[0].Client)

@@ -73,7 +73,7 @@ func TestRecreateShard_isReplayedAfterASuccessWhileShard0HadNoLeader(t *testing.
 	startNodes(emptied...)
 	recreateWithKey := func(node *testcluster.Node, shard model.ShardID) {
 		testcluster.WaitUntil(t, func() error {
-			if response, err := node.TrySend(http.MethodPost, getRecreationPath(shard), nil, http.Header{api.IdempotencyKeyHeader: {"key"}}); err != nil {
+			if response, err := node.TrySend(http.MethodPost, getRecreationPath(shard, len(c.Nodes)), nil, http.Header{api.IdempotencyKeyHeader: {"key"}}); err != nil {
 				return err
 			} else if response.StatusCode != http.StatusNoContent {
 				return response

@@ -161,6 +161,6 @@ func TestService_RecreateShard_refusesIfAnyHolderHasData(t *testing.T) {
 		changed.Shards, changed.Version = []plan.Shard{shard}, math.MaxUint64 // No node has a newer map.
 		s := &Service{Config: Config{Network: running.Network, Directory: openTestDirectory(t, t.TempDir(), running.self)}}
 		s.Directory.view.Store(&mapView{Map: &changed})
-		require.ErrorContains(t, s.RecreateShard(t.Context(), model.SystemShard), "has data of shard")
+		require.ErrorContains(t, s.RecreateShard(t.Context(), model.SystemShard, 1), "has data of shard")
 	}
 }

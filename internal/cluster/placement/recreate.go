@@ -11,7 +11,8 @@ import (
 
 // RecreateShard starts an empty history for a shard of which no replica has data, and returns once it has a
 // leader. It bans the former disks of its holders. The system shard is refilled from that leader's cached map.
-func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error {
+// survivorCount is the expected number of running nodes. It may be 0 if the system shard has a leader, whose map has every member.
+func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID, survivorCount int) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stepTimeout)
 	defer cancel()
 	if shardCount := len(s.getMap().Shards); int(shard) >= shardCount {
@@ -29,6 +30,13 @@ func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error 
 		return status.Errorf(status.Conflict, "no node of shard %d is reachable; remove its nodes with --accept-data-loss, or start them on empty disks", shard)
 	}
 	if err := s.checkSurvivors(surveyed); err != nil {
+		return err
+	}
+	if survivorCount == 0 && findLeader(surveyed.replicas[model.SystemShard]) == nil {
+		return status.Errorf(status.Conflict, "shard 0 has no leader, so node %s may not know every member, and would ban the others. "+
+			"Count the running nodes, and repeat the command with --survivors COUNT", s.Identity.Name)
+	}
+	if err := s.checkSurvivorCount(surveyed, survivorCount); err != nil {
 		return err
 	}
 	surveyed.lost = record.ListHolders()

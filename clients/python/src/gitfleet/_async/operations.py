@@ -1285,19 +1285,25 @@ class AsyncOperations:
         )
         return await self._transport.fetch_model(request, models.RecoveryResult)
 
-    async def recreate_shard(self, shard: int, *, idempotency_key: str | Omitted = OMITTED) -> None:
+    async def recreate_shard(
+        self, shard: int, *, survivors: int | Omitted = OMITTED, idempotency_key: str | Omitted = OMITTED
+    ) -> None:
         """Recreate a shard empty after the loss of all its replicas.
 
         Result: The shard has a leader and no repository. The request is refused with 409 if a replica has
-        data, or a node that is not lost does not answer.
+        data, a node that is not lost does not answer, or the serving node knows fewer survivors.
 
         shard: 0 is the system shard.
+
+        survivors: The number of running nodes, including those on empty disks. It is required if shard 0
+        has no leader.
         """
         request = Request(
             "POST",
             f"/v1/cluster/shards/{escape_segment(shard)}/recreate",
             statuses=(204,),
             media_types=(),
+            query={"survivors": survivors},
             idempotency_key=choose_idempotency_key(idempotency_key),
             is_slow=True,
         )
