@@ -32,3 +32,9 @@ nodes of its zone and most of them are down. The leader clears it when it has pa
 
 While a repair is deferred, its shards have two voters, and stop if either fails. The default of 30 minutes for a zone trades that exposure against
 two copies of a third of the data. Both voters have every acknowledged write. The figure is a judgment, not a measurement.
+
+## A damaged disk beside a deferred node
+
+A node whose disk refused writes counted as one of the two live copies. Its eviction in turn waited for two other usable copies, so such a shard kept one usable copy until the deferral ended, for up to a week.
+The map now marks a damaged node, and the planner does not count it. Ending the whole deferral needed no new field, but would copy every other shard of that node too.
+Test: `TestFailureDetector_repairsADeferredReplicaBesideADamagedOne`.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,4 +66,18 @@ func TestService_drainsAFailingNodeThatARunningMoveKeeps(t *testing.T) {
 	shard = plan.PlanMoves(current, 4, nil)[0]
 	required := s.listRequiredCopies(shard.Replicas, plan.Group{Voters: nodeIDs{1, 2, 3}}, plan.Step{Action: plan.Promote, Node: 4})
 	require.ElementsMatch(t, nodeIDs{2, 3, 4}, required)
+}
+
+func TestFailureDetector_repairsADeferredReplicaBesideADamagedOne(t *testing.T) {
+	m := createDisjointMap(6)
+	deferred, damaged := &m.Nodes[0], &m.Nodes[1]
+	deferred.Liveness, deferred.InMaintenance, deferred.DeferralEnd = plan.Dead, true, testClusterTime.Add(time.Hour).UnixMilli()
+	for _, isDamaged := range []bool{false, true} {
+		reports := createReports(m.Nodes[1:])
+		reports[damaged.ID].IsDamaged = isDamaged
+		detected := runDetector(createZoneDetector(testClusterTime), m, reports, 0)
+		require.True(t, detected.GetNode(deferred.ID).IsRepairDeferred())
+		isRepair := func(shard plan.Shard) bool { return shard.ID == 0 && !slices.Contains(shard.Replicas, deferred.ID) }
+		require.Equal(t, isDamaged, slices.ContainsFunc(plan.PlanMoves(detected, 4, nil), isRepair))
+	}
 }

@@ -60,6 +60,8 @@ type Node struct {
 	Removed  bool     `msg:"r,omitempty"`
 	// Evicted, from cluster version 5, tells a node with a damaged disk to declare itself faulty.
 	Evicted bool `msg:"x,omitempty"`
+	// Damaged, from cluster version 5, is set while the node reports that its disk refuses some writes.
+	Damaged bool `msg:"g,omitempty"`
 	// DeferralEnd, from cluster version 5, is the time in Unix milliseconds at which the placement leader clears
 	// both these fields. Until then the node is in maintenance or in a lost zone, and keeps its replicas while it is Dead.
 	DeferralEnd   int64 `msg:"e,omitempty"`

@@ -90,8 +90,9 @@ func (p *planner) listShardsToRepair() (shards []*Shard) {
 	return shards
 }
 
+// countLiveCopies omits a damaged node, which may lack recent writes and is not evicted without two other copies.
 func (p *planner) countLiveCopies(shard *Shard) int {
-	return countLive(p.getMembers(subtractNodes(shard.ListHolders(), shard.Joining...)))
+	return countLive(slices.DeleteFunc(p.getMembers(subtractNodes(shard.ListHolders(), shard.Joining...)), func(m *member) bool { return m.Damaged }))
 }
 
 // needsRepair reports whether replica must be replaced. A deferral protects only a finished copy of a shard with two live ones.
