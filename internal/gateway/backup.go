@@ -52,6 +52,7 @@ var backupHandlers = map[string]func(*backupCall) ([]byte, error){
 		return forwardToOwner(c, backupapi.Begin, (*backupapi.BeginCall).Validate)
 	},
 	backupapi.FinishOperation: func(c *backupCall) ([]byte, error) { return forwardToOwner(c, backupapi.Finish, c.validateFinish) },
+	backupapi.LinkOperation:   func(c *backupCall) ([]byte, error) { return forwardToOwner(c, backupapi.Link, c.validateLink) },
 	backupapi.ReleaseOperation: func(c *backupCall) ([]byte, error) {
 		return forwardToOwner(c, backupapi.Release, func(*backupapi.ReleaseCall) error { return nil })
 	},
@@ -145,6 +146,13 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 		err = cmp.Or(err, c.checkShard(source.ID.Shard()))
 	}
 	return err
+}
+
+func (c *backupCall) validateLink(request *backupapi.LinkCall) error {
+	c.input = map[string]string{"id": request.Fork.String(), "parent_id": request.Parent.String()}
+	request.Audit = c.newAuditRecord("") // The catalog sets the namespace.
+	_, err := c.requireVersion5()
+	return cmp.Or(err, c.checkShard(request.Parent.Shard()))
 }
 
 // fitToClusterVersion removes the fields of a restored record that need a later cluster version, or refuses it.

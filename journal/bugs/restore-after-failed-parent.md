@@ -9,8 +9,20 @@
   They also fail with a parent for which the cluster lacks disk space. A restore that selects such a fork by name succeeds.
 - **Test:** `TestRestore_linksForksToAParentWhoseShardWasUnavailableAtFirst`.
 
-## Open: a parent that fails for another reason at first
+## A parent that fails for another reason at first
 
 That test also showed the lost link, even for forks with a layer of the parent, if the parent's name was taken at first, and for a parent that a proxy rejected with 413.
-Such a failure can be permanent, and so can a bundle that is absent or damaged. Failing the forks would keep intact repositories from ever being restored, and a restore never changes an existing one,
-so nothing was built. Linking them later would change the `ParentID` of a live fork, from which its pins, its updates, its tokens' limits and the recovery of pins are derived. Purge such forks and restore again. `TestRestore_linksForksToAParentWhoseBackupWasDamagedAtFirst` and `TestRestore_linksForksToAParentWhoseNameWasTakenAtFirst` are expected to fail.
+Such a failure can be permanent, and so can a bundle that is absent or damaged.
+
+| Option | Verdict |
+| --- | --- |
+| Fail the forks too | Intact repositories could never be restored in bulk |
+| Give the later parent the id that its forks already name | A fork with a layer names a deleted ancestor, which cannot become live again |
+| **A repeated restore links the forks that it finds present** | Chosen |
+
+The link was at first rejected, because pins, updates and the recovery of pins derive from `ParentID`. But the result is a state that a restore already produces: a fork that reads copies of
+its parent's layers, and pins the parent's current version. The command `LinkFork` moves the former parent to `PinnedAncestors`. It applies only to a fork that was restored from the same
+source, and whose parent is gone or is the backed-up original. It has an audit record, and is the only change that a restore makes to an existing repository.
+The fork is also marked as having an unknown ancestor, so every prune of the parent still counts it as it did while it was unlinked.
+
+Tests: `TestRestore_linksForksToAParentWhoseBackupWasDamagedAtFirst` and `TestRestore_linksForksToAParentWhoseNameWasTakenAtFirst`, which were expected failures.

@@ -13,7 +13,6 @@ import (
 	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/storage/backup"
 	"gitfleet/internal/storage/filetest"
-	"gitfleet/internal/support/knownbug"
 )
 
 // backUpLayerlessFork backs up a chain of three repositories, of which team/middle inherits no layer of team/base.
@@ -27,6 +26,25 @@ func backUpLayerlessFork(t *testing.T) *fixture {
 	f.forkRepository("team/middle", api.ForkRequest{Name: "team/task"})
 	f.createBackup(f.admin)
 	return f
+}
+
+// requireLink also merges a new commit from the parent into the fork, and then purges the parent.
+func (f *fixture) requireLink(parentName, forkName string) {
+	f.t.Helper()
+	parent := f.getRepository(parentName)
+	require.EqualValues(f.t, parent.ID, f.getRepository(forkName).ParentID)
+	var forks api.RepositoryList
+	f.Nodes[0].Call(http.MethodGet, "/v1/repos/"+parentName+"/forks", nil, &forks)
+	require.Len(f.t, forks.Repos, 1)
+	require.Equal(f.t, forkName, forks.Repos[0].Name)
+
+	f.commitFile(parentName, rowBytes)
+	merge := api.MergeRequest{SourceRepo: parentName, SourceRef: "main", Branch: "upstream", Strategy: api.StrategyFastForward}
+	f.Nodes[0].Call(http.MethodPost, "/v1/repos/"+forkName+"/merges", merge, nil)
+	refs := f.listRefs(forkName)
+	require.NoError(f.t, f.admin.PurgeRepository(f.t.Context(), parentName))
+	f.Nodes[0].Restart()
+	f.requireIntact(forkName, refs)
 }
 
 func TestRestore_linksForksToAParentWhoseShardWasUnavailableAtFirst(t *testing.T) {
@@ -62,21 +80,28 @@ func TestRestore_linksForksToAParentWhoseBackupWasDamagedAtFirst(t *testing.T) {
 	first := f.restoreBackup(f.admin, options)
 	require.EqualValues(t, 2, first.RestoredCount, "%v", first.Failures)
 	filetest.FlipBit(t, bundlePath, bundleSize/2)
-	require.EqualValues(t, 1, f.restoreBackup(f.admin, options).RestoredCount)
-	parent, fork := f.getRepository("copy/base"), f.getRepository("copy/middle")
-	knownbug.ExpectFailure(t, "a fork that is restored before its damaged parent is not linked to it", func(t require.TestingT) {
-		require.EqualValues(t, parent.ID, fork.ParentID)
-	})
+	second := f.restoreBackup(f.admin, options)
+	require.Empty(t, second.Failures)
+	require.EqualValues(t, 1, second.RestoredCount)
+	f.requireLink("copy/base", "copy/middle")
 }
 
 func TestRestore_linksForksToAParentWhoseNameWasTakenAtFirst(t *testing.T) {
-	f, options := backUpLayerlessFork(t), backup.RestoreOptions{Selection: "team", NewName: "copy"}
-	f.Nodes[0].CreateRepository("copy/middle")
-	require.EqualValues(t, 2, f.restoreBackup(f.admin, options).RestoredCount)
-	require.NoError(t, f.admin.PurgeRepository(t.Context(), "copy/middle"))
-	require.EqualValues(t, 1, f.restoreBackup(f.admin, options).RestoredCount)
-	parent, fork := f.getRepository("copy/middle"), f.getRepository("copy/task")
-	knownbug.ExpectFailure(t, "a fork that is restored while its parent's name is taken is not linked to it", func(t require.TestingT) {
-		require.EqualValues(t, parent.ID, fork.ParentID)
-	})
+	t.Parallel()
+	// At first the fork gets the original as its parent, or else a deleted ancestor.
+	for name, purgedNames := range map[string][]string{"the original exists": nil, "the original is purged": {"team/task", "team/middle"}} {
+		t.Run(name, func(t *testing.T) {
+			f, options := backUpLayerlessFork(t), backup.RestoreOptions{Selection: "team", NewName: "copy"}
+			for _, name := range purgedNames {
+				require.NoError(t, f.admin.PurgeRepository(t.Context(), name))
+			}
+			f.Nodes[0].CreateRepository("copy/middle")
+			require.EqualValues(t, 2, f.restoreBackup(f.admin, options).RestoredCount)
+			require.NoError(t, f.admin.PurgeRepository(t.Context(), "copy/middle"))
+			second := f.restoreBackup(f.admin, options)
+			require.Empty(t, second.Failures)
+			require.EqualValues(t, 1, second.RestoredCount)
+			f.requireLink("copy/middle", "copy/task")
+		})
+	}
 }

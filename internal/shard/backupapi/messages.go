@@ -25,6 +25,8 @@ const (
 	DescribeAncestorOperation = "describe-ancestor"
 	// RequireVersion5Operation is status.Invalid before cluster version 5, also for a gateway that does not know it.
 	RequireVersion5Operation = "require-version-5"
+	// LinkOperation is status.Invalid before cluster version 5.
+	LinkOperation = "link-fork"
 )
 
 // The methods that a shard's leader serves. Each is safe to repeat.
@@ -34,6 +36,7 @@ var (
 	Step    = transport.NewMethod[StepCall, Empty](232)
 	Finish  = transport.NewMethod[FinishCall, Empty](233).WithTimeout(transport.WorkTimeout)
 	Release = transport.NewMethod[ReleaseCall, Empty](234).WithTimeout(transport.ShortTimeout)
+	Link    = transport.NewMethod[LinkCall, Empty](140).WithTimeout(transport.WorkTimeout)
 	// DescribeAncestor reads only ExportCall.LayerID.Repo and ExportCall.Fork.
 	DescribeAncestor = transport.NewMethod[ExportCall, Ancestor](229).WithTimeout(transport.ShortTimeout)
 )
@@ -189,6 +192,20 @@ type ReleaseCall struct {
 	Key  [16]byte
 	Name string
 }
+
+// LinkCall makes Parent the parent of the restored repository Fork. It changes nothing unless Parent is
+// live, and the present parent is either SourceParent, or neither live nor restorable.
+type LinkCall struct {
+	Fork, Parent model.RepoID
+	// SourceParent is the parent in the backup, which a fork gets if its cluster still has that repository.
+	SourceParent model.RepoID
+	// PinsVersionZero and Audit are those of FinishCall.
+	PinsVersionZero bool
+	Audit           *model.AuditRecord
+}
+
+// FindShard implements shardapi.Routable.
+func (c *LinkCall) FindShard(int) model.ShardID { return c.Fork.Shard() }
 
 // FindShard implements shardapi.Routable.
 func (c *ExportCall) FindShard(int) model.ShardID { return c.LayerID.Repo.Shard() }

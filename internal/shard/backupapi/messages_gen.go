@@ -1063,6 +1063,130 @@ func (z *ImportedPack) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LinkCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Fork"
+	o = append(o, 0x85, 0xa4, 0x46, 0x6f, 0x72, 0x6b)
+	o, err = z.Fork.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fork")
+		return
+	}
+	// string "Parent"
+	o = append(o, 0xa6, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
+	o, err = z.Parent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Parent")
+		return
+	}
+	// string "SourceParent"
+	o = append(o, 0xac, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
+	o, err = z.SourceParent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SourceParent")
+		return
+	}
+	// string "PinsVersionZero"
+	o = append(o, 0xaf, 0x50, 0x69, 0x6e, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x5a, 0x65, 0x72, 0x6f)
+	o = msgp.AppendBool(o, z.PinsVersionZero)
+	// string "Audit"
+	o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
+	if z.Audit == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Audit.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Audit")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LinkCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Fork":
+			bts, err = z.Fork.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fork")
+				return
+			}
+		case "Parent":
+			bts, err = z.Parent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parent")
+				return
+			}
+		case "SourceParent":
+			bts, err = z.SourceParent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SourceParent")
+				return
+			}
+		case "PinsVersionZero":
+			z.PinsVersionZero, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PinsVersionZero")
+				return
+			}
+		case "Audit":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Audit = nil
+			} else {
+				if z.Audit == nil {
+					z.Audit = new(model.AuditRecord)
+				}
+				bts, err = z.Audit.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LinkCall) Msgsize() (s int) {
+	s = 1 + 5 + z.Fork.Msgsize() + 7 + z.Parent.Msgsize() + 13 + z.SourceParent.Msgsize() + 16 + msgp.BoolSize + 6
+	if z.Audit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Audit.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z ListCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3

@@ -87,6 +87,8 @@ func (c *Catalog) findAuditSubject(command *Command) *model.Repository {
 		return c.FindRepository(command.Restore.Name)
 	case command.Import != nil:
 		return c.GetRepository(command.Import.ID.Repo)
+	case command.LinkFork != nil:
+		return c.GetRepository(command.LinkFork.Key.Fork)
 	case command.Commit != nil:
 		return c.GetRepository(command.Commit.Repo)
 	}

@@ -151,6 +151,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		return c.restoreRepository(command)
 	case command.Import != nil:
 		return Outcome{Err: c.applyImport(command.Import, command.Time)}
+	case command.LinkFork != nil:
+		return Outcome{Err: c.linkFork(command.LinkFork)}
 	case command.EndRestoreWindow != nil:
 		return c.endRestoreWindow(command)
 	case command.ChargeFork != nil:

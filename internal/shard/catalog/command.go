@@ -59,6 +59,8 @@ type Command struct {
 	DeleteNamespace *NamespaceDeletion `msg:"dn,omitempty"`
 	// Import restores from a backup. It needs cluster version 3.
 	Import *Import `msg:"im,omitempty"`
+	// LinkFork needs cluster version 5.
+	LinkFork *LinkFork `msg:"lf,omitempty"`
 	// EndRestoreWindow deletes a restorable repository finally.
 	EndRestoreWindow *model.RepoID `msg:"rr,omitempty"`
 	// Purge removes a released repository. Its pin on its parent must be gone.
@@ -175,6 +177,12 @@ type Pin struct {
 type LostLayer struct {
 	Fork  model.RepoID  `msg:"f"`
 	Layer model.LayerID `msg:"l"`
+}
+
+// LinkFork replaces the ParentID of the restored fork Key.Fork, which is ExpectedParent, by Key.Parent. The fork keeps its pins on both.
+type LinkFork struct {
+	Key            PinKey       `msg:"k"`
+	ExpectedParent model.RepoID `msg:"p"`
 }
 
 // SkipEffects advances a repository from ExpectedSeq to Version, whose effects are not in the log.

@@ -31,3 +31,18 @@ func (c *Catalog) trackRestoredFork(record *model.Repository) {
 		c.restoredForkIndex = c.applied
 	}
 }
+
+func (c *Catalog) linkFork(link *LinkFork) error {
+	current, err := c.GetLiveRepository(link.Key.Fork)
+	if err != nil {
+		return err
+	}
+	if current.ParentID != link.ExpectedParent {
+		return ErrStale
+	}
+	fork := *current
+	fork.PinnedAncestors = slices.DeleteFunc(slices.Clone(fork.PinnedAncestors), func(id model.RepoID) bool { return id == link.Key.Parent || id == fork.ParentID })
+	fork.ParentID, fork.PinnedAncestors = link.Key.Parent, append(fork.PinnedAncestors, fork.ParentID)
+	c.putRepository(&fork)
+	return nil
+}

@@ -87,7 +87,7 @@ type inheritedFailure string
 
 func (f inheritedFailure) Error() string { return string(f) }
 
-// Restore creates the selected repositories. It changes no existing one, and can be repeated after an interruption.
+// Restore creates the selected repositories. It can be repeated after an interruption, and changes an existing one only by linkRestoredForks.
 // A repository whose name is taken or whose data is damaged is in the report, and does not stop the others.
 func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, options RestoreOptions) (*RestoreReport, error) {
 	if err := options.validate(); err != nil {
@@ -107,6 +107,7 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 		plan: restorePlan{
 			records: scratch.getTable("r"), names: scratch.getTable("n"), sharedLayers: scratch.getTable("s"),
 			ancestors: scratch.getTable("a"), layers: scratch.getTable("l"), collectedVersions: scratch.getTable("c"), layerlessParents: scratch.getTable("p"),
+			restoredForks: scratch.getTable("f"),
 		},
 		outcomes: scratch.getTable("o"), versions: scratch.getTable("v"), damagedVersions: scratch.getTable("d"), exportErrors: scratch.getTable("e"),
 		loggedBytes: semaphore.NewWeighted(maxLoggedBytes), fileSlots: semaphore.NewWeighted(maxConcurrentFiles),
@@ -121,6 +122,9 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 		_, err := r.importOnce(ctx, id, "")
 		return err
 	})
+	if err == nil {
+		err = r.linkRestoredForks(ctx)
+	}
 	// If a repetition may restore more forks, it needs the pins of this run.
 	if err == nil && r.clusterFailureCount == 0 {
 		err = visitConcurrently(ctx, r.plan.ancestors, r.releaseVersions)

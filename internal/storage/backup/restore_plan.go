@@ -28,6 +28,8 @@ type restorePlan struct {
 	collectedVersions scratchTable
 	// layerlessParents has a key for the parent of each selected fork that inherits no layer of it, and for its copy sources.
 	layerlessParents scratchTable
+	// restoredForks has the backed-up record of each selected fork that an earlier run has restored, under its id and its ParentID in the cluster.
+	restoredForks scratchTable
 }
 
 func (o *RestoreOptions) selectsOneRepository() bool { return strings.Contains(o.Selection, "/") }
@@ -89,7 +91,7 @@ func (r *restoration) buildPlan(ctx context.Context, m *manifest) error {
 		}
 		isFree := holder == nil || holder.Name != name
 		if !isFree {
-			if err := r.recordTakenName(ctx, source, holder); err != nil {
+			if err := cmp.Or(r.recordTakenName(ctx, source, holder), r.addRestoredFork(source, holder)); err != nil {
 				return err
 			}
 		}

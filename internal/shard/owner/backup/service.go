@@ -39,6 +39,7 @@ func (s *Service) RegisterMethods() {
 	kernel.Handle(s.Feature, backupapi.Begin, Leader.BeginImport)
 	kernel.Handle(s.Feature, backupapi.Step, Leader.commitImportStep)
 	kernel.Handle(s.Feature, backupapi.Finish, Leader.FinishImport)
+	kernel.Handle(s.Feature, backupapi.Link, Leader.linkFork)
 	kernel.Handle(s.Feature, backupapi.Release, Leader.releaseImport)
 	kernel.Handle(s.Feature, backupapi.ListRevocations, Leader.exportRevocations)
 	kernel.Handle(s.Feature, backupapi.RestoreRevocations, Leader.importRevocations)

@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"context"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/backupapi"
+)
+
+// addRestoredFork adds holder, which has the new name of source, to the plan if it is a fork that was restored from source.
+func (r *restoration) addRestoredFork(source, holder *model.Repository) error {
+	parentName := r.options.getNewName(source.ParentName)
+	if source.ParentID.IsZero() || holder.Origin == nil || holder.Origin.Source.Repo != source.State.ID || holder.ParentName != parentName {
+		return nil
+	}
+	return r.plan.restoredForks.putValue(string(holder.State.ID[:])+string(holder.ParentID[:]), encodeValue(source))
+}
+
+// linkRestoredForks gives each fork that an earlier run has restored without its parent that parent, if the cluster has it now.
+func (r *restoration) linkRestoredForks(ctx context.Context) error {
+	return r.plan.restoredForks.visitEntries(func(entry tableEntry) error {
+		forkID := model.RepoID([]byte(entry.Key))
+		source, err := decodeValue[model.Repository](entry.Value, nil)
+		if err != nil {
+			return err
+		}
+		if name, err := r.plan.names.getValue(string(source.ParentID[:])); name == nil {
+			return err
+		}
+		parent, err := r.importOnce(ctx, source.ParentID, "")
+		if err != nil || parent.ParentID.IsZero() || string(parent.ParentID[:]) == entry.Key[len(forkID):] {
+			return err
+		}
+		call := &backupapi.LinkCall{Fork: forkID, Parent: parent.ParentID, SourceParent: source.ParentID}
+		if call.PinsVersionZero, err = r.plan.mayRetainCollectedObjects(source); err != nil {
+			return err
+		}
+		if _, err = callWithRetries(ctx, r.cluster, backupapi.LinkOperation, call); err != nil && !isUnsupported(err) {
+			r.updateReport(func(report *RestoreReport) {
+				report.addFailure(r.options.getNewName(source.Name), "it is not linked to its parent yet; run the command again: "+err.Error())
+			})
+		}
+		return context.Cause(ctx)
+	})
+}
