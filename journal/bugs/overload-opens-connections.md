@@ -12,6 +12,8 @@
 | Reports were late for 20 s | The nodes were marked down, so their sections dialed new delegates | More than 32 silent nodes without a verdict of a peer get six times as long |
 | A goroutine waited 0.6 s for a processor after its TCP connection had opened | Relays were dialed, and after 1.5 s the connection was discarded: 1,695 times within ten seconds | The timers ask the kernel whether the socket is connected |
 | A ping waited for the writer goroutine | The peer counted as silent | Such an interval does not count. Only every second silent interval sends a ping |
+| A dialer waited 5 s in its own queue before its ClientHello | The server closed the connection: 1,200 times within 20 s | An accepted handshake has 30 s from its start |
+| The server's last step of a handshake waited 1.2 s | The client, which was done, took it for silent | The first byte may take 5 s |
 | A node had been dead for 10 s | Relays forgot it, and opened tunnels again | A relay also counts its last failed dial |
 | A dial failed | Its buffer of 128 KiB went to the garbage collector, 1,000 times a second for a dead seed | It returns to the pool |
 

@@ -32,6 +32,8 @@ type Conn struct {
 	writerSignal wait.Signal
 	// received is set by every read and cleared by the watchdog.
 	received atomic.Bool
+	// hasPreamble is set once the peer has finished its side of the handshake.
+	hasPreamble atomic.Bool
 
 	mutex           sync.Mutex
 	stream          net.Conn // nil until start

@@ -21,7 +21,7 @@ import (
 
 const (
 	handshakeTimeout = 5 * time.Second
-	// queuedHandshakeTimeout applies to frame connections. With a timeout below the delay of the queue, each
+	// queuedHandshakeTimeout applies to dialed frame connections and to all accepted ones. With a timeout below the delay of the queue, each
 	// dialer would lose its position, or leave just after the server has computed its handshake.
 	queuedHandshakeTimeout = 30 * time.Second
 	// runnableHandshakesPerCore bounds the handshakes that compete with other goroutines.
@@ -122,7 +122,7 @@ func (n *Network) secureAccepted(conn net.Conn) (*socket.SecureConn, error) {
 	wrapped, config := socket.Wrap(conn), n.credentials.Load().config.Clone()
 	ctx, cancel := context.WithCancel(n.lifetime)
 	defer cancel()
-	timeout := time.AfterFunc(n.ExtendTimeout(handshakeTimeout), cancel)
+	timeout := time.AfterFunc(n.ExtendTimeout(queuedHandshakeTimeout), cancel)
 	defer timeout.Stop()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if hello.ServerName == clusterHostName && n.getClusterID() != "" && !slices.Contains(hello.SupportedProtos, urgentSeedMarker) {
@@ -130,8 +130,8 @@ func (n *Network) secureAccepted(conn net.Conn) (*socket.SecureConn, error) {
 			if err := n.waitInSeedQueue(hello.Context(), wrapped); err != nil {
 				return nil, err
 			}
+			timeout.Reset(n.ExtendTimeout(queuedHandshakeTimeout))
 		}
-		timeout.Reset(n.ExtendTimeout(queuedHandshakeTimeout))
 		if err := n.waitInHandshakeQueue(hello.Context()); err != nil {
 			return nil, err
 		}

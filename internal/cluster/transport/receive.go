@@ -17,6 +17,7 @@ const maxIncomingCalls = 16384
 func (c *Conn) readPreambleAndFrames() {
 	actual := make([]byte, len(preamble))
 	err := c.readFull(actual)
+	c.hasPreamble.Store(true)
 	if err == nil && string(actual) != preamble {
 		err = fmt.Errorf("connection preamble is %q, expected %q", actual, preamble)
 	}

@@ -14,6 +14,8 @@ const (
 	// byte, or after up to maxSilentTicks if the peer has recently answered pings late.
 	minSilentTicks = 6
 	maxSilentTicks = 11
+	// maxHandshakeTicks is the limit before the first byte of the peer.
+	maxHandshakeTicks = int(handshakeTimeout / watchdogInterval)
 	// toleranceTicks is the number of intervals for which a late answer raises the limit.
 	toleranceTicks = 150
 )
@@ -129,7 +131,9 @@ func (c *Conn) advanceWatchdog() (failed bool) {
 	isExempted := !received && !isInUse && !w.wasSilent
 	// The peer cannot answer frames whose writer has had no processor for the whole interval.
 	isExempted = isExempted || !received && c.hasOldQueue && !c.isInWrite.Load()
-	if w.wasSilent = !received; !isExempted && w.recordTick(received) {
+	w.wasSilent = !received
+	// A TLS 1.3 client is done before its server, whose last step may wait for a processor.
+	if !isExempted && w.recordTick(received) && (c.hasPreamble.Load() || w.silentTicks >= maxHandshakeTicks) {
 		return true
 	}
 	// TCP retransmits a ping, so further ones only reveal its loss sooner, and add to the load of a slow peer.
