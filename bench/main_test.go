@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
+	_ "unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,12 +16,17 @@ import (
 	"gitfleet/test/testcluster"
 )
 
+//go:linkname maxArrivalDelay gitfleet/bench/scenario.maxArrivalDelay
+var maxArrivalDelay time.Duration
+
 // TestMain lets the launcher start the test binary as the peer, and as a tenant.
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && (os.Args[1] == "peer" || os.Args[1] == neighbour.CommandName) {
 		main()
 		return
 	}
+	// A machine that is slower than the rate of an open loop then sends every request late, instead of dropping some.
+	maxArrivalDelay = time.Hour
 	testcluster.RunTests(m)
 }
 
@@ -48,13 +55,6 @@ func runScenario(t *testing.T, arguments, targets string, flags ...string) (outp
 	return output, reports
 }
 
-// requireNoFailedRequests ignores the arrivals of an open loop that were never sent, because the machine is slower than the rate.
-func requireNoFailedRequests(t *testing.T, result *report.Report) {
-	for _, request := range result.Errors {
-		require.Equal(t, "unsent", request.Operation, "%+v", request)
-	}
-}
-
 func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
 	t.Parallel()
 	for arguments, targetSuffix := range map[string]string{
@@ -73,7 +73,7 @@ func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
 			require.Contains(t, output, "per server core")
 			require.Len(t, reports, 2)
 			for _, result := range reports {
-				requireNoFailedRequests(t, result)
+				require.Empty(t, result.Errors)
 				require.Positive(t, result.Total.Outcomes[report.Completed], output)
 				require.Positive(t, result.SumServerCores(), output)
 			}
@@ -87,7 +87,7 @@ func TestFleet_reportsThreeWindows(t *testing.T) {
 	output, reports := runScenario(t, arguments, testcluster.GetExecutable(t)+"+tls")
 	require.Len(t, reports, 3)
 	require.Contains(t, output, "while n3 is killed")
-	requireNoFailedRequests(t, reports[1])
+	require.Empty(t, reports[1].Errors)
 	for _, result := range reports[:2] {
 		require.Positive(t, result.Total.Outcomes[report.Completed], output)
 	}

@@ -20,11 +20,12 @@ const (
 	retryDelay = 50 * time.Millisecond
 	// retryTimeout is how long a step that a scenario depends on is retried.
 	retryTimeout = time.Minute
-	// maxArrivalDelay is how long an open-loop request may wait for a client before it counts as failed.
-	maxArrivalDelay = 10 * time.Second
 	// unboundedDuration is the length of a load that ends by cancellation.
 	unboundedDuration = 24 * time.Hour
 )
+
+// maxArrivalDelay is how long an open-loop request may wait for a client before it counts as failed. Only tests change it.
+var maxArrivalDelay = 10 * time.Second
 
 // Load describes traffic of a fixed duration.
 type Load struct {

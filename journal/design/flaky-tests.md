@@ -55,7 +55,7 @@ Two copies of the tests of `bench` then shared two cores, with 16 parallel tests
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | `TestLanding_landsEveryCommitAtItsFirstAttempt` and `TestFleet_reportsThreeWindows` each reported a window of 0.0 s once. | The duration started before the first reading of the CPU meter, which scans `/proc`. The load had ended when the window opened. | The benchmark: without a warm-up, the clients start after that reading. |
-| The open loop of `TestScenarios_runOnGitfleetAndThePeer` reported unsent requests once. | The peer did not serve 50 requests a second, so arrivals waited more than 10 s. | None. The report was right. |
+| The open loop of `TestScenarios_runOnGitfleetAndThePeer` reported unsent requests once. | The peer did not serve 50 requests a second, so arrivals waited more than 10 s. | The report was right. The tests first ignored unsent requests, which could displace real errors from the report's bounded list. They now raise `maxArrivalDelay`, and require every request to succeed. |
 
 ## Stalled threads
 
@@ -106,3 +106,8 @@ The third was the cause. Five of the slowest tests together took 45 s of CPU tim
 During a partial failure, a healthy node may refuse a request for overload, and must fail no other. The harness exempted Git's 429 but not that of LFS.
 Exempting every 429 would have hidden faults, because LFS also gives that status to unavailable shards and unknown outcomes.
 Its error body now has the `reason`, and only `overloaded` is exempt.
+
+## The four tests that failed rarely in 06eae7c
+
+The three tests of `placement` and the chunk cache's fan-out test of the first table each passed 15 of 15 runs with `MinTimeout` and the race detector,
+on six cores that two packages with clusters shared.
