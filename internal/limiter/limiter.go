@@ -8,7 +8,7 @@
 // while it has a standing queue of its own (operations.go, pushes.go).
 // The repair of replicas has a further share of the CPUs (repair.go).
 //
-// A limiter has no goroutine: its callers advance the controller. See docs/isolation.md.
+// A limiter has no goroutine: its callers advance the controller. See journal/design/limiter.md.
 package limiter
 
 import (
