@@ -25,8 +25,10 @@ type account struct {
 	loadSpikeAt time.Duration
 	// isPrepaid is set if the repository's last request in a load spike has waited for the next one too.
 	isPrepaid bool
-	// waiters are the requests that have reserved a part of the family's deficit.
+	// waiters are the requests that have reserved a part of the family's deficit, or that exceed the repository's share.
 	waiters waiterGroup
+	// hasShareTimer belongs to startShareTimer.
+	hasShareTimer bool
 	// recentCredit was last updated at creditedAt.
 	recentCredit, creditedAt time.Duration
 	// pushCount counts the repository's running interactive pushes.
@@ -114,7 +116,8 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 		return l.cpu.waitForTokens(ctx, key, 2*quantum, now)
 	case withinShareAt > now+2*window:
 		repository.elasticAt = now
-		return l.cpu.waitWithTimeout(ctx, getExcessFlowKey(key), cost, now, maxExcessWait)
+		l.startShareTimer(key, repository)
+		return l.cpu.waitWithTimeout(ctx, getExcessFlowKey(key), &repository.waiters, cost, now, maxExcessWait)
 	}
 	repository.withinShareAt = withinShareAt
 	// Such a repository waits mostly for its own actor, so its latency says nothing about the node.
@@ -127,6 +130,27 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 	family.recentCredit, family.creditedAt = family.getRecentCredit(now)+quantum, now
 	family.addBalance(l.cpu.serveGroup(&family.waiters, quantum))
 	return nil
+}
+
+// startShareTimer gives the waiters of repository the part of its share that new requests leave, until none is left.
+// A burst would otherwise wait for the bucket, whose rate can be far below that unused share.
+func (l *Limiter) startShareTimer(key scheduler.Key, repository *account) {
+	if repository.hasShareTimer {
+		return
+	}
+	repository.hasShareTimer = true
+	time.AfterFunc(window/2, func() {
+		now := l.lockAndAdvance()
+		defer l.mutex.Unlock()
+		if unused := now + window - max(repository.withinShareAt, now); unused > 0 {
+			share := l.getShare(key)
+			remaining := l.cpu.serveGroup(&repository.waiters, scaleDuration(unused, share))
+			repository.withinShareAt = now + window - scaleDuration(remaining, 1/share)
+		}
+		if repository.hasShareTimer = false; len(repository.waiters) > 0 {
+			l.startShareTimer(key, repository)
+		}
+	})
 }
 
 // getShare returns the CPUs up to which the cheap requests of key do not wait. Only an owner's keys have a family.

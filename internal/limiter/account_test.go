@@ -205,3 +205,22 @@ func TestLimiter_costlyCallOfAParentWithCreditPassesTheClonesOfItsForks(t *testi
 		require.Greater(t, measureLongCallWait(), sustainedLoadWindow)
 	})
 }
+
+// Writers that race on one branch send such bursts, and all of them wait for the slowest request of the next winner.
+func TestLimiter_burstOfOneRepositoryIsServedAtItsShare(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.startCongestion()
+		s.startClients(100*time.Millisecond, listKeys("a", 0, 50)...)
+		time.Sleep(sustainedLoadWindow)
+		const requestCount = 192
+		key, start := listKeys("a", 1, 1)[0], time.Now()
+		var requests sync.WaitGroup
+		for range requestCount {
+			requests.Go(func() { assert.NoError(t, s.AdmitRequest(s.ctx, key, RequestCost)) })
+		}
+		requests.Wait()
+		durationAtShare := scaleDuration(requestCount*RequestCost, 1/s.getShare(key))
+		require.Less(t, time.Since(start), durationAtShare)
+		require.Greater(t, time.Since(start), durationAtShare/2)
+	})
+}

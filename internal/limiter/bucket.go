@@ -91,10 +91,10 @@ func (b *bucket) waitForTokens(ctx context.Context, key scheduler.Key, cost, now
 	return b.waitInGroup(ctx, key, nil, cost, now)
 }
 
-// waitWithTimeout is waitForTokens for a small request, whose client may give up after 30 s. It refuses at once
+// waitWithTimeout is waitInGroup for a small request, whose client may give up after 30 s. It refuses at once
 // if the backlog of key needs half of timeout at the rate at which it has been served. That must have taken
 // more than sustainedLoadWindow, because a low rate that was set for earlier load lasts for as long.
-func (b *bucket) waitWithTimeout(ctx context.Context, key scheduler.Key, cost, now, timeout time.Duration) error {
+func (b *bucket) waitWithTimeout(ctx context.Context, key scheduler.Key, group *waiterGroup, cost, now, timeout time.Duration) error {
 	if own := b.flows[key]; own != nil && own.lastWait > 3*sustainedLoadWindow/2 &&
 		scaleDuration(own.lastWait, own.cost.Seconds()/own.lastBacklog.Seconds()) > timeout/2 {
 		b.metrics.refusals.Inc()
@@ -102,7 +102,7 @@ func (b *bucket) waitWithTimeout(ctx context.Context, key scheduler.Key, cost, n
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return b.waitForTokens(ctx, key, cost, now)
+	return b.waitInGroup(ctx, key, group, cost, now)
 }
 
 // waiterGroup lists, oldest first, waiters that have a second source of tokens. It may include some that have left.

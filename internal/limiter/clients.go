@@ -36,10 +36,16 @@ type clientTable struct {
 	requestCount atomic.Int32
 	// familyCounts is indexed by the hash of a family.
 	familyCounts [1 << 12]atomic.Int32
-	// newCount counts the accounts that were opened in this window. The first maxNewCount start with credit.
-	newCount, maxNewCount atomic.Int64
-	// averageNewCount is guarded by Limiter.mutex.
-	averageNewCount float64
+	// Requests of one call, such as Git's, have their own limit, so that a burst of LFS or REST requests leaves them their credit.
+	singleCallLimit, multipleCallLimit newAccountLimit
+}
+
+// newAccountLimit bounds the accounts that start with credit, or hundreds of clients that start together would each run a command at once.
+type newAccountLimit struct {
+	// count is that of the accounts that were opened in this window. The first maxCount start with credit.
+	count, maxCount atomic.Int64
+	// averageCount is guarded by Limiter.mutex.
+	averageCount float64
 }
 
 type clientEntry struct {
@@ -53,28 +59,37 @@ func (t *clientTable) addRequests(family uint64, delta int32) (familyCount, tota
 
 // lockAccount returns the entry of name with its mutex held.
 func (t *clientTable) lockAccount(name uint64, now time.Duration) *clientEntry {
+	return t.lockOrOpenAccount(name, &t.singleCallLimit, now)
+}
+
+func (t *clientTable) lockOrOpenAccount(name uint64, limit *newAccountLimit, now time.Duration) *clientEntry {
 	entry := &t.entries[name%uint64(len(t.entries))]
 	entry.mutex.Lock()
 	if entry.name != name {
 		entry.clientAccount = clientAccount{name: name, idleAt: now}
-		if t.newCount.Add(1) <= t.maxNewCount.Load() {
+		if limit.count.Add(1) <= limit.maxCount.Load() {
 			entry.credit = commandCost
 		}
 	}
 	return entry
 }
 
-// endWindow bounds the initial credit, or hundreds of clients that start together would each run a command at once.
-// The bound follows the usual number of new accounts, because to one of many gateways most repositories are new.
+// endWindow makes each limit follow the usual number of new accounts, because to one of many gateways most repositories are new.
 func (t *clientTable) endWindow(elapsed time.Duration, cpuCount int64) {
-	count := float64(t.newCount.Swap(0)) * window.Seconds() / elapsed.Seconds()
-	t.averageNewCount += (count - t.averageNewCount) * min(elapsed.Seconds()/sustainedLoadWindow.Seconds(), 1)
-	t.maxNewCount.Store(int64(2*t.averageNewCount) + cpuCount*int64(scaleDuration(window, maxRepositoryShare)/commandCost))
+	for _, limit := range [...]*newAccountLimit{&t.singleCallLimit, &t.multipleCallLimit} {
+		count := float64(limit.count.Swap(0)) * window.Seconds() / elapsed.Seconds()
+		limit.averageCount += (count - limit.averageCount) * min(elapsed.Seconds()/sustainedLoadWindow.Seconds(), 1)
+		limit.maxCount.Store(int64(2*limit.averageCount) + cpuCount*int64(scaleDuration(window, maxRepositoryShare)/commandCost))
+	}
 }
 
 // chargeRequest counts a running request for the repository name. family is 0 if it is unknown.
 func (t *clientTable) chargeRequest(name uint64, cost, now time.Duration) (family uint64, hasCredit bool) {
-	account := t.lockAccount(name, now)
+	limit := &t.singleCallLimit
+	if cost > RequestCost {
+		limit = &t.multipleCallLimit
+	}
+	account := t.lockOrOpenAccount(name, limit, now)
 	defer account.mutex.Unlock()
 	if account.runningCount == 0 {
 		account.credit = min(account.credit+scaleDuration(max(now-account.idleAt, 0), maxRepositoryShare), 2*commandCost)
@@ -119,7 +134,7 @@ func (l *Limiter) BeginClientRequest(ctx context.Context, key scheduler.Key, cal
 		return request, nil
 	}
 	key.Family = loopingFamily
-	return request, l.cpu.waitWithTimeout(ctx, key, cost, now, MaxGatewayWait)
+	return request, l.cpu.waitWithTimeout(ctx, key, nil, cost, now, MaxGatewayWait)
 }
 
 // End reports that the cluster has finished its work on the request. It is idempotent.

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -121,5 +122,19 @@ func TestLimiter_shareOfRepositoryGrowsWithCPUCount(t *testing.T) {
 		require.InEpsilon(t, 8*(maxRepositoryShare+minElasticShare), measureRates(s.startClients(RequestCost, key, key, key))[0], 0.1)
 		require.False(t, s.IsInteractive(key))
 		require.Equal(t, maxRepositoryShare, s.getShare(scheduler.NewKey("a/forks")))
+	})
+}
+
+func TestLimiter_BeginClientRequest_burstOfNewLFSClientsDoesNotDelayGit(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.startCongestion()
+		const lfsCallCount = 3
+		for _, key := range listKeys("a", 0, 200) {
+			s.tasks.Go(func() { _, _ = s.sendRequest(key, lfsCallCount) })
+		}
+		synctest.Wait()
+		wait, err := s.sendRequest(scheduler.NewKey("a/session"), 1)
+		require.NoError(t, err)
+		require.Zero(t, wait)
 	})
 }
