@@ -226,3 +226,17 @@ func TestServer_completeClientHelloGetsTheWholeGrace(t *testing.T) {
 	fmt.Fprint(client, formatRequest("/", "push"))
 	require.Equal(t, evictionResponseText, client.readResponse())
 }
+
+func TestServer_idleForwardedConnectionsDoNotDelayANewOne(t *testing.T) {
+	server := startServer(t, "http", Config{MaxConnections: 1, EvictionGrace: time.Hour})
+	for range 2 {
+		require.Equal(t, "200 idle <nil>", server.connectClient(formatRequest("/", "idle")).readResponse())
+		server.waitForGrace()
+	}
+	client := server.connectClient(formatRequest("/", "new"))
+	require.NoError(t, client.SetDeadline(time.Now().Add(shortStallTimeout)))
+	response := client.readResponse()
+	knownbug.ExpectFailure(t, "evicted connections that have sent a complete message delay new ones", func(t require.TestingT) {
+		require.Equal(t, "200 new <nil>", response)
+	})
+}
