@@ -18,3 +18,21 @@
 | A dial failed | Its buffer of 128 KiB went to the garbage collector, 1,000 times a second for a dead seed | It returns to the pool |
 
 The gains were not measured separately. `overload_test.go` in `placement` and `transport` has the tests.
+
+## Results
+
+Each run shared its cores with busy loops, on a machine whose other load varied. The test is unchanged.
+
+| Code | Cores, busy loops | Result |
+|---|---|---|
+| Before | 4, 6 | Failed in two phases, with 1,396 and 2,202 handshakes |
+| The first four rows, and the [queue's fix](relays-lengthen-handshake-queue.md) | 4, 6 | Failed: 1,835 handshakes in the first calls, and a timeout in the last phase |
+| Later steps | 4, 6 | Passed once |
+| Later steps | 3, 8 | Three of four runs failed: a timeout and 878 handshakes in the last phase, and 1,809 in the first calls |
+| All rows | 4, 6 | Two of two passed, in 75 and 77 s |
+| All rows | 3, 8 | Two of three passed. **One had 352 handshakes after the loss of the loaded leader, against 300** |
+
+## Open
+
+With three cores and eight busy loops, the process of the 992 nodes gets 0.7 to 0.8 cores. Established connections then fall silent for 1.2 s, which presumably caused the last failure.
+A longer limit would delay every failover after a pause. Failing the calls but keeping the socket would save the handshake, but output that was queued before a fault could then arrive after it. Neither was built.
