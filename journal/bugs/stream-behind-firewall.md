@@ -22,8 +22,9 @@ Tests: `TestDoHTTP_endsIfAProxyStopsForwardingOnlyTheDialsOfOnePair`, `TestDoHTT
 
 An independent model-run test of that fix found that only the caller's end closed. The owner's handler stayed in `Write` and held its worker, so two stalls blocked all large archives of a 2-CPU node.
 The caller now also resets the other end, with a call on the frame connection. Test: `TestDoHTTP_endsTheHandlerOfAStalledResponse`.
-**Open:** A caller that cancels before it detects the stall sends no such call. The owner would have to poll too, which was not tried.
-`TestDoHTTP_endsTheHandlerOfAResponseThatIsClosedBeforeItsStallIsDetected` is the expected failure.
+A caller that canceled before it detected the stall sent no such call. The owner does not have to poll for that: one second after any unfinished request, the caller
+resets the other end if its own is closed. The delay lets `net/http` close the connection or reuse it. That costs a timer and at most one call for each unfinished request.
+Test: `TestDoHTTP_endsTheHandlerOfAResponseThatIsClosedBeforeItsStallIsDetected`.
 
 The database belonged to a repository that the log after the snapshot releases. The scan can run before those entries are applied, so it
 logs `replacing a damaged repository database` although nothing is damaged.

@@ -171,6 +171,8 @@ type streamWatch struct {
 	release func()
 	// stream is nil until the request has a connection to another node.
 	stream atomic.Pointer[socket.SecureConn]
+	// isFinished is set once the response body has been read to its end.
+	isFinished atomic.Bool
 }
 
 func (n *Network) watchPeer(parent context.Context, node model.NodeID) (*streamWatch, error) {
@@ -204,6 +206,9 @@ func (n *Network) watchPeer(parent context.Context, node model.NodeID) (*streamW
 			stop()
 			stopAbort()
 			cancel(nil)
+			if stream := watch.stream.Load(); stream != nil && !watch.isFinished.Load() {
+				time.AfterFunc(faultPollInterval, func() { resetIfClosed(conn, stream) })
+			}
 		})
 	}
 	return watch, nil
@@ -235,7 +240,11 @@ type watchedBody struct {
 func (b *watchedBody) Read(output []byte) (int, error) {
 	b.watch.stall.Reset(streamStallTimeout)
 	defer b.watch.stall.Stop()
-	return b.ReadCloser.Read(output)
+	count, err := b.ReadCloser.Read(output)
+	if err == io.EOF { //nolint:errorlint // A Reader does not wrap it.
+		b.watch.isFinished.Store(true)
+	}
+	return count, err
 }
 
 func (b *watchedBody) Close() error {

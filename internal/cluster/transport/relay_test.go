@@ -16,7 +16,6 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 )
@@ -293,9 +292,7 @@ func TestDoHTTP_endsTheHandlerOfAResponseThatIsClosedBeforeItsStallIsDetected(t 
 	t.Parallel()
 	body, hasHandlerReturned := startTriangle(t).startStalledResponse(t)
 	require.NoError(t, body.Close())
-	knownbug.ExpectFailure(t, "a canceled response behind a stalled proxy holds its handler", func(t require.TestingT) {
-		require.Eventually(t, hasHandlerReturned, 10*time.Second, 10*time.Millisecond)
-	})
+	require.Eventually(t, hasHandlerReturned, 10*time.Second, 10*time.Millisecond)
 }
 
 func TestDoHTTP_keepsTheStreamsOfSlowHandlersAndReaders(t *testing.T) {

@@ -112,3 +112,11 @@ func (s *streamService) closeIfStalled(ctx context.Context, frames *Conn, stream
 		_, _ = resetStreamMethod.Call(context.WithoutCancel(ctx), frames, &id) // serveStream handles a timeout of frames.
 	}
 }
+
+// resetIfClosed follows an abandoned request. If that has closed stream, a stalled path does not tell the handler.
+// An open stream is idle or carries another request.
+func resetIfClosed(frames *Conn, stream *socket.SecureConn) {
+	if stream.GetSocket().IsClosed() {
+		_, _ = resetStreamMethod.Call(context.Background(), frames, new(getStreamID(stream))) // serveStream handles a timeout of frames.
+	}
+}

@@ -286,6 +286,9 @@ func (s *Conn) HasUnreadBytes() bool {
 	return count > 0
 }
 
+// IsClosed reports whether this process has closed the connection.
+func (s *Conn) IsClosed() bool { return s.raw.Control(func(uintptr) {}) != nil }
+
 // IsClosedByPeer reports whether the other end has ended its output or reset the connection.
 func (s *Conn) IsClosedByPeer() bool { return s.pollEvents(unix.POLLRDHUP) }
 
