@@ -378,6 +378,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A prune across a failover reported no removed objects](bugs/prune-count-after-failover.md)
 - [A prune between two rounds of a protocol v0 fetch failed it](bugs/prune-during-negotiation.md)
 - [`repo import --prune` ignored a source without refs](bugs/prune-from-empty-source.md)
+- [A prune named forks that lacked the removed objects](bugs/prune-names-older-forks.md)
 - [A namespace token's prune sampled only 128 of its own objects](bugs/prune-samples-half.md)
 - [Pruning the refs of purged forks exceeded a worker's memory](bugs/pruning-memory.md)
 - [A purge with the id of a deleted repository left it restorable](bugs/purge-with-id-of-deleted-repository.md)

@@ -126,6 +126,33 @@ func (c *Catalog) ListPinnedSeqs(id model.RepoID, firstSeq uint64, limit int) (s
 	return seqs
 }
 
+// ListPinnedLineages returns the lineages that a repository had at seqs, up to the first one that none of its first rowCount pins records.
+func (c *Catalog) ListPinnedLineages(id model.RepoID, seqs []uint64, rowCount int) (lineages []model.Lineage) {
+	pins := map[uint64]*Pin{}
+	for _, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, id), "") {
+		// A direct or rebuilt pin has no lineage. That of any other ends with the pinned layer, unless that is empty.
+		ancestors := pin.Lineage.Ancestors
+		if last := len(ancestors) - 1; last >= 0 && (pin.Seq == 0 || ancestors[last].Repo == id && ancestors[last].Seq == pin.Seq) {
+			pins[pin.Seq] = pin
+		}
+		if rowCount--; rowCount == 0 {
+			break
+		}
+	}
+	for _, seq := range seqs {
+		pin := pins[seq]
+		if pin == nil {
+			break
+		}
+		lineage := pin.Lineage
+		if seq > 0 {
+			lineage.Ancestors = lineage.Ancestors[:len(lineage.Ancestors)-1]
+		}
+		lineages = append(lineages, lineage)
+	}
+	return lineages
+}
+
 // ListSeqsOfPin returns the versions that key.Fork pins of key.Parent.
 func (c *Catalog) ListSeqsOfPin(key PinKey) []uint64 {
 	if pin := c.getFirstPin(key); pin != nil {

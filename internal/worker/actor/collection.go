@@ -41,9 +41,7 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		MinKeptCount: len(inherited.layers) - len(request.DependentCounts), MaxKeptCount: maxKeptCount,
 		DependentCounts: request.DependentCounts, IsImmediate: request.IsImmediate, Time: request.Time / 1000, OpenChangeTable: h.newInheritedTableOpener(ctx, store, inherited),
 	}
-	for layerCount := range len(inherited.layers) + 1 {
-		input.FirstPacks = append(input.FirstPacks, inherited.countPacks(layerCount))
-	}
+	input.FirstPacks = listFirstPacks(inherited)
 	if err := budget.FromContext(ctx).Spend(measurePacks(store.ListPacks()[input.FirstPacks[input.MinKeptCount]:]) / copySpeedup); err != nil {
 		return nil, err
 	}
@@ -88,6 +86,13 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		if !keepsInherited && request.IsImmediate {
 			if keepsInherited, err = input.KeepsInheritedObjects(ctx, plan, result); err != nil {
 				return false, err
+			}
+			for index := 0; !keepsInherited && index < len(request.PinnedLineages); index++ {
+				seq := request.PinnedSeqs[index]
+				if !h.keepsPinnedObjects(ctx, &stage.Repo, seq, request.PinnedLineages[index], input, plan, result) {
+					break
+				}
+				work.Collection.FirstSeq = seq + 1
 			}
 		}
 		return plan.IsComplete(ctx, store, result)
@@ -138,6 +143,39 @@ func (h *Host) openOwnLayer(ctx context.Context, state *model.RepoState, seq uin
 	}
 	packs, err := h.openPacks(ctx, own.Packs)
 	return own, odb.NewStore(state.Format, h.objects, packs), err
+}
+
+// keepsPinnedObjects reports whether plan, whose store is result, neither removes nor hides an object that the version at seq
+// has with lineage. It returns false after any failure, which only counts too many forks.
+func (h *Host) keepsPinnedObjects(ctx context.Context, state *model.RepoState, seq uint64, lineage model.Lineage,
+	input *housekeeping.Collection, plan *housekeeping.Plan, result *odb.Store) bool {
+	inherited, err := h.loadInheritance(ctx, state.Format, lineage)
+	if err != nil || seq >= state.Seq {
+		return false
+	}
+	_, own, err := h.openOwnLayer(ctx, state, seq)
+	if err != nil {
+		return false
+	}
+	store := h.newStore(inherited, own.ListPacks()).WithAccount(budget.FromContext(ctx))
+	defer runtime.KeepAlive(store)
+	for location := range plan.Garbage.All() {
+		if _, found := store.FindHash(input.Store.GetHash(location)); found && !input.IsTagList(location) {
+			return false
+		}
+	}
+	// The own layer counts as a last ancestor: an object of it can be hidden instead of removed, if an ancestor has received a copy.
+	pinned := &housekeeping.Collection{Store: store, Lineage: lineage, FirstPacks: append(listFirstPacks(inherited), len(store.ListPacks()))}
+	isKept, err := pinned.KeepsInheritedObjects(ctx, new(housekeeping.Plan), result)
+	return isKept && err == nil
+}
+
+// listFirstPacks returns housekeeping.Collection.FirstPacks.
+func listFirstPacks(inherited *inheritance) (firstPacks []int) {
+	for layerCount := range len(inherited.layers) + 1 {
+		firstPacks = append(firstPacks, inherited.countPacks(layerCount))
+	}
+	return firstPacks
 }
 
 // findFirstSeqWithGarbage returns the first of request.PinnedSeqs that has an object of plan.Garbage, or state.Seq.

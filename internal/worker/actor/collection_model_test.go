@@ -147,6 +147,38 @@ type collectedRepository struct {
 	markSeq  uint64
 	retained idSet
 	lfs      lfsState
+	// pinned has the versions that forks or marks have pinned.
+	pinned map[uint64]pinnedVersion
+}
+
+type pinnedVersion struct {
+	lineage model.Lineage
+	visible idSet
+}
+
+func (r *collectedRepository) recordPin() {
+	if r.pinned == nil {
+		r.pinned = map[uint64]pinnedVersion{}
+	}
+	r.pinned[r.state.Seq] = pinnedVersion{r.state.Lineage, maps.Clone(r.visible)}
+}
+
+// dropCollectedPins follows each collection. The catalog keeps a pinned version in Collected, so no later collection has to find it.
+func (r *collectedRepository) dropCollectedPins() {
+	for seq, version := range r.pinned {
+		if r.state.Collected.Contains(seq) {
+			clear(version.visible)
+		}
+	}
+}
+
+// requireCollectedVersions fails if a pinned version before firstSeq has an object of previous that is no longer visible.
+func (r *collectedRepository) requireCollectedVersions(t *testing.T, previous idSet, firstSeq uint64) {
+	for _, seq := range r.pinnedSeqs {
+		for id := range r.pinned[seq].visible {
+			require.False(t, seq < firstSeq && previous[id] && !r.visible[id], "seq %d has the collected object %s, but FirstSeq is %d", seq, id, firstSeq)
+		}
+	}
 }
 
 func (r *collectedRepository) listReachable() idSet {
@@ -288,6 +320,7 @@ func (r *collectedRepository) check(t *testing.T) {
 
 func (r *collectedRepository) moveMark() {
 	r.markSeq, r.retained = r.state.Seq, r.listReachable()
+	r.recordPin()
 	if !slices.Contains(r.pinnedSeqs, r.markSeq) && r.markSeq > 0 {
 		r.pinnedSeqs = append(r.pinnedSeqs, r.markSeq)
 	}
@@ -300,6 +333,9 @@ func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[strin
 		IsImmediate: random.IntN(2) == 0, MarkSeq: r.markSeq, PinnedSeqs: r.pinnedSeqs, Time: int64(r.graph.time) * 1000,
 		DependentCounts: []int{1, 2}[:min(len(r.state.Lineage.Ancestors), random.IntN(3))],
 	}
+	for _, seq := range r.pinnedSeqs {
+		request.PinnedLineages = append(request.PinnedLineages, r.pinned[seq].lineage)
+	}
 	commitLatePush, commitLateBatchPack := r.preparePush(true), r.prepareBatchPack(counts)
 	collection, pushCount := r.stageCollection(request), random.IntN(5)/2
 	for range pushCount {
@@ -309,7 +345,8 @@ func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[strin
 			require.Empty(t, r.preparePush(random.IntN(4) == 0)())
 		}
 	}
-	isApplied := r.push(collection).Effect != nil
+	previous, prepared := maps.Clone(r.visible), r.push(collection)
+	isApplied := prepared.Effect != nil
 	require.True(t, isApplied || pushCount > 0 || collection.PendingPack == nil)
 	if request.IsImmediate && isApplied {
 		r.retained = r.listReachable()
@@ -320,6 +357,8 @@ func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[strin
 		require.Equal(t, r.selectRequiredLFSObjects(), r.lfs.visible)
 	}
 	if isApplied {
+		r.requireCollectedVersions(t, previous, prepared.Change.Collection.FirstSeq)
+		r.dropCollectedPins()
 		counts[fmt.Sprint("immediate ", request.IsImmediate)]++
 		r.moveMark()
 	} else if collection.PendingPack != nil {
@@ -363,9 +402,11 @@ func (r *collectedRepository) forkRandomly(t *testing.T, counts map[string]int) 
 		stage.CollectsAncestors = random.IntN(3) > 0
 		counts[fmt.Sprint("flattening collects ", r.push(r.stageRequest(stage)).Change.Collection != nil)]++
 		require.LessOrEqual(t, len(r.state.Lineage.Ancestors), actorapi.MaxAncestors)
+		r.dropCollectedPins()
 		r.check(t)
 		r.moveMark()
 	}
+	r.recordPin()
 	fork := &collectedRepository{graph: r.graph, parent: r, refs: maps.Clone(r.refs), visible: maps.Clone(r.visible)}
 	if name := fmt.Sprint("refs/heads/", random.IntN(12)); !r.refs[name].IsZero() && r.canRestrictTo(t, r.refs[name], counts) {
 		fork.testRepository = r.forkWith(actorapi.ForkPointRequest{Ref: name, KeepsTags: random.IntN(2) == 0})

@@ -14,24 +14,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/knownbug"
-	"gitfleet/internal/worker/actorapi"
 )
-
-func TestHost_Compact_knownIssueCountsAForkFromBeforeAPrunedMerge(t *testing.T) {
-	parent := newTestNode(t).createRepository()
-	base := parent.pushCommit(mainBranch)
-	r := parent.fork()
-	r.pushCommit("refs/heads/topic")
-	pinnedSeq := r.state.Seq
-	landing := newLanding(model.StrategyFastForward, parent.pushCommit(mainBranch), nil)
-	landing.Landing.ParentRef, landing.Parent = mainBranch, &actorapi.ParentVersion{Lineage: parent.fork().state.Lineage}
-	require.NotNil(t, r.push(landing).Change.Lineage)
-	r.pushRandomCommit(mainBranch, 10, base)
-	r.push(r.stageCollection(actorapi.CollectionRequest{IsImmediate: true, PinnedSeqs: []uint64{pinnedSeq}}))
-	knownbug.ExpectFailure(t, "a prune of a commit that was merged from the parent names older forks", func(t require.TestingT) {
-		require.False(t, r.state.Collected.Contains(pinnedSeq))
-	})
-}
 
 // The gateway continues a response only if the repeated request yields the same pack.
 func TestHost_Fetch_knownIssueCannotRepeatThePlanOfAPrunedVersion(t *testing.T) {

@@ -214,6 +214,8 @@ type CollectionRequest struct {
 	DependentCounts []int
 	// PinnedSeqs is in ascending order.
 	PinnedSeqs []uint64
+	// PinnedLineages has the lineage of each of the first few PinnedSeqs. It is set only with IsImmediate.
+	PinnedLineages []model.Lineage `msg:",omitempty"`
 	// RestoredSeq is the last version that a restore from a backup has written, or 0.
 	RestoredSeq uint64
 	// Time has certainly passed, in Unix milliseconds. The protections of LFS objects that ended by then do not apply.

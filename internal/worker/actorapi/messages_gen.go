@@ -244,34 +244,59 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "IsImmediate"
-	o = append(o, 0x87, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
-	o = msgp.AppendBool(o, z.IsImmediate)
-	// string "MarkSeq"
-	o = append(o, 0xa7, 0x4d, 0x61, 0x72, 0x6b, 0x53, 0x65, 0x71)
-	o = msgp.AppendUint64(o, z.MarkSeq)
-	// string "HasExpiredMark"
-	o = append(o, 0xae, 0x48, 0x61, 0x73, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64, 0x4d, 0x61, 0x72, 0x6b)
-	o = msgp.AppendBool(o, z.HasExpiredMark)
-	// string "DependentCounts"
-	o = append(o, 0xaf, 0x44, 0x65, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x6e, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.DependentCounts)))
-	for za0001 := range z.DependentCounts {
-		o = msgp.AppendInt(o, z.DependentCounts[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.PinnedLineages == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "PinnedSeqs"
-	o = append(o, 0xaa, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x53, 0x65, 0x71, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedSeqs)))
-	for za0002 := range z.PinnedSeqs {
-		o = msgp.AppendUint64(o, z.PinnedSeqs[za0002])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "IsImmediate"
+		o = append(o, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
+		o = msgp.AppendBool(o, z.IsImmediate)
+		// string "MarkSeq"
+		o = append(o, 0xa7, 0x4d, 0x61, 0x72, 0x6b, 0x53, 0x65, 0x71)
+		o = msgp.AppendUint64(o, z.MarkSeq)
+		// string "HasExpiredMark"
+		o = append(o, 0xae, 0x48, 0x61, 0x73, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64, 0x4d, 0x61, 0x72, 0x6b)
+		o = msgp.AppendBool(o, z.HasExpiredMark)
+		// string "DependentCounts"
+		o = append(o, 0xaf, 0x44, 0x65, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x6e, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.DependentCounts)))
+		for za0001 := range z.DependentCounts {
+			o = msgp.AppendInt(o, z.DependentCounts[za0001])
+		}
+		// string "PinnedSeqs"
+		o = append(o, 0xaa, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x53, 0x65, 0x71, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedSeqs)))
+		for za0002 := range z.PinnedSeqs {
+			o = msgp.AppendUint64(o, z.PinnedSeqs[za0002])
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "PinnedLineages"
+			o = append(o, 0xae, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedLineages)))
+			for za0003 := range z.PinnedLineages {
+				o, err = z.PinnedLineages[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PinnedLineages", za0003)
+					return
+				}
+			}
+		}
+		// string "RestoredSeq"
+		o = append(o, 0xab, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x53, 0x65, 0x71)
+		o = msgp.AppendUint64(o, z.RestoredSeq)
+		// string "Time"
+		o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, z.Time)
 	}
-	// string "RestoredSeq"
-	o = append(o, 0xab, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x53, 0x65, 0x71)
-	o = msgp.AppendUint64(o, z.RestoredSeq)
-	// string "Time"
-	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -349,6 +374,25 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "PinnedLineages":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PinnedLineages")
+				return
+			}
+			if cap(z.PinnedLineages) >= int(zb0004) {
+				z.PinnedLineages = (z.PinnedLineages)[:zb0004]
+			} else {
+				z.PinnedLineages = make([]model.Lineage, zb0004)
+			}
+			for za0003 := range z.PinnedLineages {
+				bts, err = z.PinnedLineages[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PinnedLineages", za0003)
+					return
+				}
+			}
 		case "RestoredSeq":
 			z.RestoredSeq, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -375,7 +419,11 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectionRequest) Msgsize() (s int) {
-	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 15 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 12 + msgp.Uint64Size + 5 + msgp.Int64Size
+	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 15 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 15 + msgp.ArrayHeaderSize
+	for za0003 := range z.PinnedLineages {
+		s += z.PinnedLineages[za0003].Msgsize()
+	}
+	s += 12 + msgp.Uint64Size + 5 + msgp.Int64Size
 	return
 }
 

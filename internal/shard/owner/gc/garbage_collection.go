@@ -215,6 +215,13 @@ func (l Leader) NewCollectionRequest(repository *model.Repository, ancestors for
 		request.RestoredSeq = repository.Origin.Restored.Seq
 	}
 	request.PinnedSeqs, err = l.Replica.ListPinnedSeqs(repository.State.ID)
+	if err == nil && isImmediate && len(repository.State.Lineage.Ancestors) > 0 {
+		// These bound the cost of a prune. The forks of later versions count as retaining.
+		const maxVersionCount, maxPinCount = 16, 4096
+		request.PinnedLineages, err = replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) []model.Lineage {
+			return c.ListPinnedLineages(repository.State.ID, request.PinnedSeqs[:min(len(request.PinnedSeqs), maxVersionCount)], maxPinCount)
+		})
+	}
 	return request, err
 }
 
