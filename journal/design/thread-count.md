@@ -139,6 +139,42 @@ checkpoints often hold all threads there. A longer run did not confirm that. Two
 operations/s each, shared five vCPUs for 150 s after a warm-up of 120 s. The one with the governor took 1,465 µs for an operation and had a push p99 of 45 ms,
 the other 1,570 µs and 35 ms. That is one run, and it could not divide the kernel threads between the clusters.
 
+## Checkpoints of 8,192 shards held all threads
+
+At half load, [a profile](../measurements/plain-git.md#where-the-time-goes) had 1,906 µs for an operation with 8,192 shards and 1,590 with 192. Wrong guess: that sleeping groups or cache misses
+were the difference. Most of it was futexes and the scheduler, because the nodes had two threads for 96% of the time. Each node started seven small checkpoints a second, and each
+of those asked for all threads until the next sample, or the one after it. With 192 shards, the same work comes in a few large checkpoints.
+
+The variants were switches in one cluster of 12 nodes on 12 quiet vCPUs, with 30,000 sessions at 3,800 operations/s. They changed every 3 s. Cells are two windows, in each of which a variant had about 9 s.
+
+| Variant | Server CPU, µs | Kernel threads | Time with two threads | p99, ms | p99.9 |
+| --- | --- | --- | --- | --- | --- |
+| Until the next sample | 1,798, 1,739 | 29, 29 | 96%, 96% | 17, 15 | 28, 23 |
+| **For 4 ms** | 1,576, 1,570 | 64, 64 | 14%, 14% | 21, 17 | 44, 26 |
+| For 12 ms | 1,612, 1,663 | 59, 58 | | 18, 24 | 34, 64 |
+| Nothing asks for all threads | 1,577, 1,510 | 64, 65 | | 33, 24 | 100, 38 |
+| Until the next sample, and checkpoints in batches every 3 s | 1,655, 1,525 | 56, 57 | 22%, 20% | 22, 14 | 60, 22 |
+| For 4 ms, and those batches | 1,526, 1,508 | 60, 61 | 7%, 8% | 43, 39 | 117, 106 |
+
+The prototype of the batches started only 30 to 60% as many checkpoints in its turns, which flatters it. So a request now lasts 4 ms on a node that otherwise has one thread, and 100 ms on others.
+Each further request extends it, which replaces the rule about two consecutive samples. The runtime changes `GOMAXPROCS` 22 times a second instead of 9.
+
+That form alternated with its parent, 0cec0f9, in windows of 30 s. No operation was refused, failed or had a wrong answer.
+
+| Each run | Before | After |
+| --- | --- | --- |
+| At 3,800 operations/s: operations per core | 588, 576, 608 | 642, 660, 670, or **1.12 times** |
+| Kernel threads, µs, which reduce that to 1.10 | 28, 28, 27 | 64, 63, 62 |
+| Push p50, ms | 5.3, 5.4, 5.1 | 6.2, 6.0, 6.0 |
+| Push p99 | 15, 16, 14 | **22, 19, 22** |
+| Push p99.9 | 27, 55, 28 | **116, 46, 100** |
+| Fetch p99 | 13, 13, 12 | 16, 15, 16 |
+| Fork p99 | 22, 25, 22 | **39, 31, 39** |
+| At saturation: operations per core | 783, 802, 813 | 776, 820, 855 |
+
+**The tail pays for it,** as it did when the governor was added, and the p99s stay within their limits. The cause of the p99.9 was not traced. One candidate is a sync that follows a write
+of more than 4 ms, so a database's sync now asks again. That was added after these runs, and its effect was not measured.
+
 ## The skeleton on the same machine
 
 The skeleton sends the scenario's messages through real sockets, TLS and syncs, without Git, Raft or clones. It was extended with an open loop,

@@ -3,7 +3,8 @@
 ## Problem
 
 With 30,000 sessions and client TLS, an operation takes [1,236 µs](release-comparisons.md), and 1.3 times the rate of 06eae7c needs 1,077. Small changes had gained
-little, so each structural change was first measured as a prototype. **None was kept, and the target is still missed.**
+little, so each structural change was first measured as a prototype. **None was kept, and the target is still missed.** A later profile found
+[a gain of 1.12 times at half load](../design/thread-count.md#checkpoints-of-8192-shards-held-all-threads), and none at saturation.
 
 ## Method
 
@@ -70,11 +71,41 @@ The one run at that size was disturbed by its host, so these are counts from one
 | --- | --- |
 | `ls-refs` reuses the confirmation of the capabilities on its connection | A pooling proxy can deliver another command's request there. Git echoes only the presence of two capabilities, which cannot identify a command |
 | Every response of a follower confirms all of its terms, by a counter of their changes | At full size a node wins an election every 2 s, and a gateway uses a route every 15 s, so the counter would nearly always differ |
+| A cache of object formats in each gateway, for the capabilities | A session visits each of 12 gateways two or three times in the window, so it would save about half of the 5.6%. Git would report a deleted repository as a protocol error |
 | Fewer allocations | Of the 78 KB that nodes allocate for an operation, about half are in crypto/tls. The largest sites of this project have 3.5, 1.6, 1.4 and 1.4 KB, and none has 0.3% of the CPU time |
 
 ## Where the time goes
 
-This is an estimate. The shares are from `perf record -g` of five nodes and their workers, with 4,000 sessions and 1,024 shards, on a guest whose host withheld much CPU time. That inflates whatever misses
+`perf record -g` sampled 12 nodes and their workers on 12 vCPUs of a quiet machine, with 30,000 sessions. Each column pair is one run, with windows of 20 s at saturation and at 3,800 operations/s. Samples are
+scaled to the window's CPU time, and include the kernel. The first window began 20 s after the setup, so it has [the cost of first fetches](#what-30000-sessions-add), and its ratio to 06eae7c is only 1.02.
+
+| µs for an operation, by goroutine | 6b3df79, saturation | Half load | With 192 shards, saturation | Half load | 06eae7c, saturation | Half load |
+| --- | --: | --: | --: | --: | --: | --: |
+| A client's handshake | 323 | 339 | 326 | 308 | 385 | 371 |
+| Its requests, with the calls that they send | 264 | 385 | 271 | 338 | 252 | 328 |
+| Waiting for its input, and closing | 63 | 74 | 65 | 61 | 61 | 62 |
+| Reading from peers, and their handlers | 184 | 376 | 163 | 279 | 163 | 282 |
+| Batched writes to peers | 100 | 2 | 107 | 2 | 104 | 2 |
+| The scheduler and poller | 43 | 172 | 43 | 106 | 42 | 101 |
+| The log's syncs | 32 | 83 | 30 | 64 | 27 | 59 |
+| Marking | 25 | 35 | 20 | 18 | 28 | 33 |
+| Other goroutines and the monitor thread | 136 | 207 | 142 | 194 | 136 | 188 |
+| Workers | 235 | 233 | 230 | 220 | 236 | 237 |
+| **Sum** | **1,405** | **1,906** | **1,397** | **1,590** | **1,434** | **1,663** |
+| Of that in nodes: X25519 and the signature | 186 | 188 | 186 | 176 | 226 | 211 |
+| `sendto` | 153 | 249 | 152 | 239 | 148 | 234 |
+| `futex` | 8 | 77 | 8 | 22 | 7 | 19 |
+| Allocation | 83 | 115 | 84 | 86 | 87 | 91 |
+| Of that in workers: loading delta chains | 84 | 64 | 80 | 62 | 79 | 58 |
+
+- **The shard count costs nothing at saturation.** At half load it cost 20%, mostly because it kept the nodes from using one thread. That is fixed.
+- **Only the handshakes are much cheaper than in 06eae7c,** by a push's second connection. With the same shard count, the other rows except marking differ by about a tenth at most.
+- **Half load pays for wake-ups.** With 192 shards, the nodes slept 9 times for an operation instead of about twice. Each message is then a write of its own, which usually wakes an idle vCPU.
+- Outside the kernel and cryptography, the functions with the most time of their own are `memmove`, the allocator and the workers' zlib decoder, with at most 25 µs each.
+
+### Floors
+
+This is an earlier estimate. The shares are from `perf record -g` of five nodes and their workers, with 4,000 sessions and 1,024 shards, on a guest whose host withheld much CPU time. That inflates whatever misses
 the caches, so the public-key operations have [their earlier figure](../design/client-path.md#what-is-left), the monitor thread has the one above, and the other rows share the rest of 1,236 µs. The floors are estimates too, and assume that clients reach the owner directly.
 
 | µs for an operation | Now | Floor | What stands in the way |

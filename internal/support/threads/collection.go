@@ -34,9 +34,9 @@ func (c *collector) isDue(heap heapSample) bool {
 	return heap.goalBytes > heap.liveBytes && float64(expectedBytes) > earlyCollectionShare*float64(heap.goalBytes-heap.liveBytes)
 }
 
-// collectIfDue follows each sample of the governor.
-func (c *collector) collectIfDue() {
-	if c.isDue(readHeapSample()) && !IsAtLimit() {
+// collectIfDue follows each sample of the governor. threadCount is the number of threads without RequestAll.
+func (c *collector) collectIfDue(threadCount int) {
+	if c.isDue(readHeapSample()) && threadCount < GetLimit() {
 		setThreadCount(GetLimit())
 		runtime.GC()
 	}

@@ -35,6 +35,9 @@ const (
 	usageGain = 0.25
 	// stallDelay is the lateness of a timer that shows that a goroutine has kept its thread for too long.
 	stallDelay = 8 * time.Millisecond
+	// singleThreadHold is how long RequestAll lasts in a process that otherwise has one thread. A node asks about ten
+	// times a second, so with samplePeriod it would never have one. See journal/design/thread-count.md.
+	singleThreadHold = 4 * time.Millisecond
 )
 
 var changesTotal = promauto.NewCounter(prometheus.CounterOpts{
@@ -52,8 +55,9 @@ var (
 // IsAtLimit reports whether the process may use all of its CPUs.
 func IsAtLimit() bool { return runtime.GOMAXPROCS(0) >= GetLimit() }
 
-// RequestAll raises GOMAXPROCS to the limit until the next sample. It precedes work that computes or
-// waits for a disk for milliseconds, which would otherwise delay every request. It does not block.
+// RequestAll raises GOMAXPROCS to the limit for at least singleThreadHold. It precedes each step that computes
+// or waits for a disk for milliseconds, which would otherwise delay every request. It does not block.
+// A system call that outlasts the hold keeps no processor, because a change of GOMAXPROCS takes it away.
 func RequestAll() {
 	if !hasLongWork.Load() && !hasLongWork.Swap(true) && !IsAtLimit() {
 		longWorkSignal.Notify()
@@ -66,26 +70,22 @@ type sample struct {
 	// usage is the CPU time of the process divided by the length of the period.
 	usage float64
 	// timerDelay is how late the period ended.
-	timerDelay  time.Duration
-	hasLongWork bool
+	timerDelay time.Duration
 }
 
 // policy chooses the number of threads.
 type policy struct {
 	limit        int
 	averageUsage float64
-	hadLongWork  bool
 }
 
 func (p *policy) computeThreadCount(latest sample, currentCount int) int {
 	p.averageUsage += (latest.usage - p.averageUsage) * usageGain
-	isLongWorkLasting := latest.hasLongWork && p.hadLongWork
-	p.hadLongWork = latest.hasLongWork
 	isSaturated := latest.usage > float64(currentCount)*saturatedUsage
 	if isSaturated {
 		p.averageUsage = max(p.averageUsage, latest.usage)
 	}
-	if isSaturated || isLongWorkLasting || latest.timerDelay > stallDelay || p.isIdle() {
+	if isSaturated || latest.timerDelay > stallDelay || p.isIdle() {
 		return p.limit
 	}
 	if p.averageUsage <= maxSingleThreadUsage {
@@ -96,9 +96,18 @@ func (p *policy) computeThreadCount(latest sample, currentCount int) int {
 
 func (p *policy) isIdle() bool { return p.averageUsage < idleUsage }
 
+// governor combines the choice of the policy with RequestAll.
+type governor struct {
+	// sampledCount is the latest choice of the policy.
+	sampledCount int
+	// holdTimeout is nil unless RequestAll holds all threads.
+	holdTimeout <-chan time.Time
+}
+
 // Govern sets GOMAXPROCS until ctx ends. A process calls it once.
 func Govern(ctx context.Context) {
 	p := policy{limit: GetLimit()}
+	g := governor{sampledCount: p.limit}
 	var heap collector
 	defer setThreadCount(p.limit)
 	startTime, startCPUTime := time.Now(), ReadCPUTime(0)
@@ -108,26 +117,21 @@ func Govern(ctx context.Context) {
 			period = wait.IdlePeriod
 		}
 		deadline := time.Now().Add(wait.GetAlignedDelay(period))
-		if !serveRequestsUntil(ctx, deadline) {
+		if !g.serveRequestsUntil(ctx, deadline) {
 			return
 		}
 		timerDelay := time.Since(deadline)
-		heap.collectIfDue()
+		heap.collectIfDue(g.sampledCount)
 		endTime, endCPUTime := time.Now(), ReadCPUTime(0)
-		latest := sample{
-			usage:      (endCPUTime - startCPUTime).Seconds() / endTime.Sub(startTime).Seconds(),
-			timerDelay: timerDelay, hasLongWork: hasLongWork.Swap(false),
-		}
+		latest := sample{usage: (endCPUTime - startCPUTime).Seconds() / endTime.Sub(startTime).Seconds(), timerDelay: timerDelay}
 		startTime, startCPUTime = endTime, endCPUTime
-		setThreadCount(p.computeThreadCount(latest, runtime.GOMAXPROCS(0)))
-		if hasLongWork.Load() { // A RequestAll may have seen the previous count.
-			setThreadCount(p.limit)
-		}
+		g.sampledCount = p.computeThreadCount(latest, runtime.GOMAXPROCS(0))
+		g.updateThreadCount()
 	}
 }
 
 // serveRequestsUntil carries out RequestAll. It returns false if ctx ends before deadline.
-func serveRequestsUntil(ctx context.Context, deadline time.Time) bool {
+func (g *governor) serveRequestsUntil(ctx context.Context, deadline time.Time) bool {
 	timeout := time.After(time.Until(deadline))
 	for {
 		select {
@@ -136,9 +140,30 @@ func serveRequestsUntil(ctx context.Context, deadline time.Time) bool {
 		case <-timeout:
 			return true
 		case <-longWorkSignal:
-			setThreadCount(GetLimit())
+		case <-g.holdTimeout:
+			g.holdTimeout = nil
 		}
+		g.updateThreadCount()
 	}
+}
+
+// updateThreadCount has no effect during a hold. Otherwise it starts one if RequestAll was called since the last one began.
+func (g *governor) updateThreadCount() {
+	if g.holdTimeout != nil {
+		return
+	}
+	if !hasLongWork.Load() {
+		setThreadCount(g.sampledCount)
+	}
+	if !hasLongWork.Swap(false) { // A RequestAll may have seen the previous count.
+		return
+	}
+	setThreadCount(GetLimit())
+	hold := samplePeriod // Each change stops the world, and one from several threads saves few wake-ups.
+	if g.sampledCount == 1 {
+		hold = singleThreadHold
+	}
+	g.holdTimeout = time.After(hold)
 }
 
 func setThreadCount(count int) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 )
 
@@ -29,28 +30,63 @@ func TestPolicy_usesAllThreadsDuringABacklogAndReturns(t *testing.T) {
 	for name, backlog := range map[string]sample{
 		"saturated thread": {usage: 0.99},
 		"late timer":       {usage: 0.4, timerDelay: 2 * stallDelay},
-		"long work":        {usage: 0.4, hasLongWork: true},
 	} {
 		p := &policy{limit: 8}
 		require.Equal(t, 1, applySamples(p, 8, steady, 100), name)
-		p.hadLongWork = true
 		require.Equal(t, 8, p.computeThreadCount(backlog, 1), name)
 		require.Equal(t, 1, applySamples(p, 8, steady, 100), name)
 	}
 }
 
-func TestGovern_grantsRequestsAndRestoresTheLimit(t *testing.T) {
-	limit := GetLimit()
+func newSingleThreadGovernor(t *testing.T) *governor {
+	if GetLimit() == 1 {
+		t.Skip("GOMAXPROCS is 1")
+	}
+	t.Cleanup(func() { runtime.GOMAXPROCS(GetLimit()) })
+	g := &governor{sampledCount: 1}
+	g.updateThreadCount()
+	require.Equal(t, 1, runtime.GOMAXPROCS(0))
+	return g
+}
+
+func countChanges() float64 {
+	var metric dto.Metric
+	_ = changesTotal.Write(&metric) // A counter returns no error.
+	return metric.GetCounter().GetValue()
+}
+
+func TestRequestAll_isGrantedAndEndsWithoutASample(t *testing.T) {
+	g := newSingleThreadGovernor(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	var goroutines sync.WaitGroup
-	runtime.GOMAXPROCS(1)
-	goroutines.Go(func() { serveRequestsUntil(ctx, time.Now().Add(time.Hour)) })
+	defer goroutines.Wait()
+	defer cancel()
+	goroutines.Go(func() { g.serveRequestsUntil(ctx, time.Now().Add(time.Hour)) })
+	expectedChangeCount := countChanges() + 2
 	RequestAll()
-	require.Eventually(t, IsAtLimit, time.Minute, time.Millisecond)
-	cancel()
-	goroutines.Wait()
-	require.True(t, hasLongWork.Swap(false))
+	require.Eventually(t, func() bool { return countChanges() == expectedChangeCount }, time.Minute, time.Millisecond)
+	require.Equal(t, 1, runtime.GOMAXPROCS(0))
+}
 
+func TestUpdateThreadCount_keepsAllThreadsUntilAHoldHasNoRequest(t *testing.T) {
+	g := newSingleThreadGovernor(t)
+	for range 3 {
+		RequestAll()
+		g.holdTimeout = nil
+		g.updateThreadCount()
+		require.True(t, IsAtLimit(), "after a request")
+		g.updateThreadCount()
+		require.True(t, IsAtLimit(), "after a sample during the hold")
+	}
+	g.holdTimeout = nil
+	g.updateThreadCount()
+	require.Equal(t, 1, runtime.GOMAXPROCS(0))
+}
+
+func TestGovern_restoresTheLimit(t *testing.T) {
+	limit := GetLimit()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
 	runtime.GOMAXPROCS(1)
 	Govern(ctx)
 	require.Equal(t, limit, runtime.GOMAXPROCS(0))

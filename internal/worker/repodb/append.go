@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/diskio"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb/pagemap"
 )
@@ -123,6 +124,7 @@ func writeDurably(file *os.File, data []byte) error {
 		if _, err := file.Write(data); err != nil {
 			return err
 		}
+		threads.RequestAll() // The caller's request may have ended during a slow write.
 		return os.NewSyscallError("fdatasync", unix.Fdatasync(int(file.Fd())))
 	})
 }
