@@ -54,7 +54,7 @@ func TestUpgrade_featuresOfVersion5CoverEarlierData(t *testing.T) {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			d := startRelease(t, release, testcluster.Options{NodeCount: 1, ShardCount: 1})
-			checks := []func(){writeLFSPointers(d), writeForkingToken(d), writeReviewedFork(d)}
+			checks := []func(){writeLFSPointers(d), writeForkingToken(d), writeMintingToken(d), writeReviewedFork(d)}
 			if d.version >= model.ClusterVersion3 {
 				checks = append(checks, writeNamespaceFeed(d))
 			}
@@ -115,6 +115,27 @@ func writeForkingToken(d *dataSet) (checkUpgraded func()) {
 		require.NoError(d.t, err)
 		_, err = forkRepeatedly(last)
 		require.ErrorContains(d.t, err, "max_forks")
+	}
+}
+
+// A namespace token of the release can mint tokens with the new fields, and its revocation reaches them.
+func writeMintingToken(d *dataSet) (checkUpgraded func()) {
+	var issuer api.Token
+	name := d.node.CreateRepository("minting/app").Name
+	d.node.Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "minting", Access: api.AccessWrite}, &issuer)
+	return func() {
+		var minted [2]api.Token
+		for index, input := range []api.TokenRequest{
+			{Namespace: "minting", Access: api.AccessRead},
+			{Repo: name, Access: api.AccessPush, PushRefs: []string{"refs/heads/topic"}},
+		} {
+			d.node.WithToken(issuer.Token).Call(http.MethodPost, "/v1/tokens", input, &minted[index])
+			d.node.WithToken(minted[index].Token).Call(http.MethodGet, "/v1/repos/"+name, nil, nil)
+		}
+		d.node.Call(http.MethodDelete, "/v1/tokens/"+issuer.ID, nil, nil)
+		for _, token := range minted {
+			require.Equal(d.t, http.StatusUnauthorized, d.node.WithToken(token.Token).Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
+		}
 	}
 }
 
