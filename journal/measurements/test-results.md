@@ -384,3 +384,23 @@ but it is not confirmed as the cause.
 | 813a9df | The same recorder, four histories | Two were clean. One stopped early at the recorder's own disk limit, without a violation. One reported a search that omitted a holder, but that object had been unreachable for 11.7 s under a retention of 6 s, and the next prune found it already collected |
 | 813a9df | Every mutation of the safety rules | Two survived, each masked by another check: a source's own size check, and an earlier `RecordPins`. Both tests now reach their rule |
 | 4bf5cf6 and later | The default schedule | Failed in `sole-pack-holder` several times: first because a forced removal now awaits every member, and then for an [unstored removal](../bugs/removal-unknown-after-outage.md) |
+
+## The reproductions of earlier bugs on 6b3df79
+
+163 independent scripts, each of which once showed a bug or a limit, ran six at a time on four cores of an overloaded machine. 141 held unchanged.
+The other 22:
+
+| Scripts | First result | Decision |
+| --- | --- | --- |
+| Six with `force-recover SHARD` | No set-up, or a failure | They hold with `--lost`. The pushes of returning old nodes now come back through a salvage. Three that had passed although that command failed also hold with it |
+| Two rolling upgrades from 679e562 | No set-up | They hold from 06eae7c |
+| Two that repeat a push | No set-up | They hold once their client follows the redirect |
+| `nginx_resends_delete` | No set-up | Its first branch became the default. It holds with `default_branch` |
+| `amended_copy_suppresses_original` | A failure | An amended merge keeps the original as a parent. It holds with `landing=rebase`, as do three other scripts of landings |
+| `expiry_lacks_audit_record` | One of 2,730 log lines was missing | It holds on the stored records, and then also requires exactly one |
+| Two that need a certain version of git | A failure, and no set-up | They hold with 2.56 and 2.51 |
+| `hot_repository_stalls_its_namespace` | One request took 2.8 s, above 2 s | Unchanged and alone on its cores, the slowest took 0.1 s |
+| Two with a compaction during a collection | The runner's timeout of 500 s | Unchanged, they hold on dac0d40 in 314 and 358 s |
+| `correlated_failures` | Shards wait after overlapping failures | That is not promised. No push was lost |
+| `purged_forks_block_checkpoints_by_oom` | Its set-up was not checkpointed in 120 s, three times | It waits for the shared disk, and 06eae7c was as slow beside it. With 480 s for the set-up and the same checks, it holds on dac0d40 in 198 s |
+| `repair_delays_sessions`, `cpu_loss` | A p99 of 877 ms against 59 ms; no set-up | **Undecided.** Both measure latency, and were not repeated on a quiet machine |

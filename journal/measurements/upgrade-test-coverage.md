@@ -33,3 +33,21 @@ These changes failed no test:
 The limit of idempotency records needs 16 MiB of them, so the upgrade test checks only their rows.
 
 No scenario asserts the effect of tables `D`, `G` and `L`, keys `ec`, `T` and `S`, or the negative rows of `events` on upgraded data. Only their gates are tested.
+
+## Cluster version 5
+
+These tests run the released binaries. Their gates were read, but not removed one at a time.
+
+| Subject | Before the rise | On the data of a release |
+| --- | --- | --- |
+| LFS | `sendVersion5Requests` | Pointers of each release get their objects, which survive a prune and stay hidden from forks |
+| Feed partitions and cursors | `sendVersion5Requests` | A cursor of 5c1499f or 06eae7c continues, and their rows are partitioned |
+| Token fields, `max_forks` | `TestBackup_ofVersion5IsRestoredBeforeTheRise`, key `MF` | An old token of a fork has no limit, and revoking an old namespace token reaches the new tokens that it minted |
+| Usage counters, deletion jobs | Tables `U` and `W`, key `LI` | The counters match the listing, also after a restore, and return to 0. One job deletes 1,001 repositories of 06eae7c |
+| Review parameters, prewarming, single labels, maintenance | `sendVersion5Requests` | A range of commits, a diff of one path and a `Range` on forks of each release |
+| Backups with LFS or `landing=rebase` | [A bug](../bugs/lfs-backup-through-release.md), now fixed | |
+
+No test of the project covers batch packs, bases or five voters in a mixed cluster, or `--feed-retention` on old rows. A separate recorder took five nodes
+from 06eae7c through a partial upgrade, kills, an emptied disk, repairs, a rollback of all nodes and the rise. It ran twice, with 7,765 and 14,777 operations.
+Both feeds had every acknowledged push once and in order, the usage matched the listing, and shard 0 then survived the loss of two nodes.
+In the second run an upgraded owner wrote 41 batch packs at version 4, and 06eae7c took over that repository.
