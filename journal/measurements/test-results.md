@@ -404,3 +404,5 @@ The other 22:
 | `correlated_failures` | Shards wait after overlapping failures | That is not promised. No push was lost |
 | `purged_forks_block_checkpoints_by_oom` | Its set-up was not checkpointed in 120 s, three times | It waits for the shared disk, and 06eae7c was as slow beside it. With 480 s for the set-up and the same checks, it holds on dac0d40 in 198 s |
 | `repair_delays_sessions`, `cpu_loss` | A p99 of 877 ms against 59 ms; no set-up | **Undecided.** Both measure latency, and were not repeated on a quiet machine |
+
+On dac0d40, 193 of the 671 mutations of the safety rules ran, and each failed its test. They include all 145 whose line had changed since 813a9df. **The other 478 did not run.**
