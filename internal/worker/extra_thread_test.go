@@ -4,8 +4,6 @@ import (
 	"context"
 	"runtime"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,22 +23,5 @@ func TestUseExtraThread_addsOneThreadForOverlappingCalls(t *testing.T) {
 	})
 	_, err := compact(t.Context(), new(actorapi.StageRequest))
 	require.ErrorIs(t, err, context.Canceled)
-	requireThreadCount(t, baseThreadCount)
-}
-
-func requireThreadCount(t *testing.T, expected int) {
-	require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == expected }, time.Minute, time.Millisecond)
-}
-
-func TestExtraThreads_keepsAThreadBetweenConsecutiveCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		threads := newExtraThreads()
-		for range 4 {
-			threads.addCalls(1, 0)
-			threads.addCalls(-1, 0)
-			time.Sleep(threadRemovalDelay / 2)
-			require.Equal(t, threads.baseThreadCount+1, runtime.GOMAXPROCS(0))
-		}
-		requireThreadCount(t, threads.baseThreadCount)
-	})
+	require.Equal(t, baseThreadCount, runtime.GOMAXPROCS(0))
 }
