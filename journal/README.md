@@ -22,6 +22,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Borrowed stamps: pushes that post to the first URL after a redirect](design/borrowed-stamps.md)
 - [Work that grew with a shard, a parent's pins or a history](design/bounded-apply.md)
 - [Requests that touch every shard](design/broadcasts.md)
+- [Where requests wait beside busy neighbours](design/busy-neighbours.md)
 - [Busy repositories](design/busy-repositories.md)
 - [The catalog: an overlay above Pebble](design/catalog.md)
 - [Reloading the TLS certificate](design/certificate-reload.md)

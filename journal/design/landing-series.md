@@ -54,3 +54,21 @@ indexing the pushed packs (21%), merging (22%), building the pack (14%), validat
 
 The second thread was expected to give 10%. It gave nothing, so `Prepare` may no longer be what the time goes to: a batch of 128 takes 44 ms, of which it should be 24.
 The owner's records and the apply explain about 6 more. The rest was not measured.
+
+## Larger batches, and the worker's threads
+
+The owner then timed each batch, in one run of 6 s for each row. **A larger batch gains nothing,** because 85% of the time is the worker's, at 270 to 295 µs a landing.
+
+| Limit of a batch; clients | Landings a second | Landings in a batch | Period, ms | Worker | Replication |
+| --- | --: | --: | --: | --: | --: |
+| 128; 256 | 3,174 | 126 | 40 | 34 | 4.7 |
+| 256; 256 | 2,905 | 128 | 45 | 38 | 5.5 |
+| 256; 512 | 3,049 | 247 | 89 | 70 | 9.4 |
+| 512; 1,024 | 3,015 | 497 | 170 | 145 | 15 |
+
+A profile on another machine had only 210 µs of CPU time in `Prepare`. `threads.RequestAll` has no effect in a worker, which adds a thread for each long call instead. So each batch
+changed `GOMAXPROCS` twice, and the runtime makes such a change wait for the end of a running garbage collection. Keeping the thread for 500 ms (14c8d57b) gave
+2,949, 3,016 and 2,862 landings a second against 2,071, 2,770 and 2,956, on five vCPUs of a shared machine. That is within the noise, so it was removed again.
+
+**The limit is the one thread of `Prepare`.** With 5 ms of replication for 128 landings, 4,000 a second leave it 210 µs a landing, which is its CPU time alone.
+The target needs less serial work, such as validating the pack of a series while the next one is merged.

@@ -73,8 +73,7 @@ One run each. The first two ran on a quiet 32-core machine, with the servers on 
 | The sessions beside it | **A miss.** The p99 of a push rose from 14 to 197 ms, and that of a fork from 17 to 260 ms |
 | `bench lfs-transfers --bytes 200000000 --rounds 2`, on 4 shared cores | An upload took 1.6 and 1.9 s, and a push of the same bytes 1.6 and 1.9 s. A node grew by 9 MiB. A download took 0.85 CPU seconds per GB, and Go's TLS from memory 0.76 |
 
-The cause of the miss is not known. The host withheld 16 vCPU seconds, and the generator ran the downloads and the sessions in one process.
-A gateway also learns a repository's family only from an advertisement, so the 1,000 forks had 1,000 accounts in the limiter instead of one.
+[A later entry](busy-neighbours.md) has the causes of that miss, and their fixes.
 
 The run with 1 GiB is in [Performance](../../docs/performance.md#feeds-lfs-and-backups). One with 20 GiB did not finish within its timeout of 95 s. The largest object
 that git-lfs has uploaded so far has 600 MiB.
