@@ -1,5 +1,7 @@
 # Gateways refused requests while a node returned
 
+**This is still open.** The changes below bound three loads of a move, but refusals returned in two of three runs after them.
+
 ## The problem
 
 In `bench repair` with 207,748 replicas, 12,738 operations of other repositories were refused while the repaired node returned.
@@ -20,6 +22,19 @@ The repair itself now also yields to saturation, whatever causes it.
 
 A file in `repos/discarded-*` belongs to no replica and no base. Nothing reads it, and a salvage does not list it. The task also runs
 at each start, and has the minimum rate of elastic work, so purged data does not stay. Below 1 GiB of free space nothing is deferred or paced.
+
+## What remains
+
+Of three runs with 67,000 to 93,000 replicas, the code before the changes had no refusal, and the code after them had 0, 842 and 939.
+Two runs of a prototype with about 140,000 had none during the return. The host withheld about one vCPU in five of the first six, and 7.7 in the other.
+
+Both bursts lasted 1 to 2 s and came from one gateway, the same as before the changes. Its queue delay had just risen from 1 ms to 12 and 16 ms.
+One followed a second in which that node used 3.4 of its 4 CPUs while a catalog of 20 MB was being imported. The other came after the last
+move, while files were being removed and leaderships balanced, 2 s after the mean sync of the log had risen from 1.7 to 3.9 ms.
+
+So those three loads are not the whole cause. An open loop turns any stall into a backlog, and a gateway refuses once that has lasted 2 s.
+Why one node is slower to clear it is not known. The candidates are the leadership of the namespace's feed, an uneven number of leaderships,
+the activation of actors after a transfer, and Pebble's compactions. The next step is a profile of that node, started when its queue delay rises.
 
 ## Wrong guesses
 
