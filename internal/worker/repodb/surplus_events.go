@@ -13,6 +13,9 @@ import (
 // hold seconds of a busy repository's events. Surplus events are consecutive, and no stored field describes them.
 // See journal/design/surplus-events.md.
 
+// maxMeasuredSurplusCount bounds the rows whose sizes shouldOmitEvents reads.
+const maxMeasuredSurplusCount = 1000
+
 // findFirstCursor returns the seq after which the tables have every event, surplus ones included.
 func (r *reader) findFirstCursor(latestSeq uint64) (cursor uint64, err error) {
 	if cursor, err = r.findOldestCursor(latestSeq); cursor == 0 || err != nil {
@@ -23,6 +26,24 @@ func (r *reader) findFirstCursor(latestSeq uint64) (cursor uint64, err error) {
 		return sqlitefile.ErrStop
 	})
 	return cursor, err
+}
+
+// shouldOmitEvents reports whether verifying the other tables before and after an update reads less than
+// verifying all tables once. firstCursor is the result of findFirstCursor.
+func (r *reader) shouldOmitEvents(firstCursor uint64) (bool, error) {
+	oldestCursor, err := r.findOldestCursor(r.getTableSeq())
+	if err != nil || firstCursor >= oldestCursor {
+		return false, err
+	}
+	if oldestCursor-firstCursor > maxMeasuredSurplusCount {
+		return true, nil
+	}
+	var eventBytes int64
+	err = r.pages.ScanTableFrom(eventsRootPage, 1, func(row *sqlitefile.Row) error {
+		eventBytes += row.GetSize()
+		return nil
+	})
+	return eventBytes > r.image.GetSize()-eventBytes, err
 }
 
 // findLastExpiredEvent returns the seq up to which update deletes the events. It is at most oldestCursor.

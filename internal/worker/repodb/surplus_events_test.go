@@ -16,13 +16,13 @@ import (
 	"gitfleet/internal/worker/layer"
 )
 
-const busyEffectCount, busyCheckpointSize = 100, 10
+const busyEffectCount, busyCheckpointSize, smallPackBytes = 100, 10, 3000
 
-// newBusyHistory returns effects that are interval apart and add a small pack each. About 28 of their events fill housekeeping.RetainedEventBytes.
-func newBusyHistory(t *testing.T, interval time.Duration) *history {
+// newBusyHistory returns effects that are interval apart and add a pack of packBytes each. About 28 of their events fill housekeeping.RetainedEventBytes.
+func newBusyHistory(t *testing.T, interval time.Duration, packBytes int) *history {
 	h := newHistory(t, 1, 0, 0, 1)
 	for seq := range uint64(busyEffectCount) {
-		added := &layer.Pack{Ordinal: int64(seq), Data: bytes.Repeat([]byte{byte(seq)}, 3000), Index: []byte{1}}
+		added := &layer.Pack{Ordinal: int64(seq), Data: bytes.Repeat([]byte{byte(seq)}, packBytes), Index: []byte{1}}
 		effect := layer.Effect{ID: seq + 1, ParentID: seq, Time: int64(seq) * interval.Milliseconds(), AddedPacks: []*layer.Pack{added}}
 		for index := range 30 {
 			name := fmt.Sprint("refs/heads/", index, strings.Repeat("x", 10_000))
@@ -57,7 +57,7 @@ func (h *history) countEventsWithSurplus(afterSeq uint64) (count uint64, err err
 func TestCheckpoint_keepsTenMinutesOfEvents(t *testing.T) {
 	t.Parallel()
 	const recentCount = 61
-	h := newBusyHistory(t, housekeeping.RetainedEventAge/(recentCount-1))
+	h := newBusyHistory(t, housekeeping.RetainedEventAge/(recentCount-1), smallPackBytes)
 	require.NoError(t, h.checkpointUntil(0, busyEffectCount, 1<<30))
 	require.NoError(t, h.verify(busyEffectCount))
 	count, err := h.countEventsWithSurplus(busyEffectCount - recentCount)
@@ -71,7 +71,7 @@ func TestCheckpoint_keepsTenMinutesOfEvents(t *testing.T) {
 
 func TestCheckpoint_boundsSurplusEventsByTheSizeOfTheRepository(t *testing.T) {
 	t.Parallel()
-	h := newBusyHistory(t, time.Millisecond)
+	h := newBusyHistory(t, time.Millisecond, smallPackBytes)
 	require.NoError(t, h.checkpointUntil(0, busyEffectCount, 7<<20))
 	_, err := h.countEventsWithSurplus(busyEffectCount - 50)
 	require.ErrorContains(t, err, "has expired")
@@ -82,7 +82,7 @@ func TestCheckpoint_boundsSurplusEventsByTheSizeOfTheRepository(t *testing.T) {
 // A damaged link among the pages of an event makes SQLite free a page of a pack when it deletes that event.
 func TestCheckpoint_storesNoDamageThatAnUnverifiedEventCauses(t *testing.T) {
 	t.Parallel()
-	h := newBusyHistory(t, time.Millisecond)
+	h := newBusyHistory(t, time.Millisecond, smallPackBytes)
 	require.NoError(t, h.checkpointUntil(0, 40, 1<<30))
 	require.NoError(t, withReader(h.directory, h.repo, 40, func(r *reader) error {
 		image := make([]byte, r.image.GetSize())
@@ -114,4 +114,21 @@ func TestCheckpoint_storesNoDamageThatAnUnverifiedEventCauses(t *testing.T) {
 // isLastEventPage reports whether page ends the overflow pages of an event of newBusyHistory.
 func isLastEventPage(page []byte) bool {
 	return bytes.HasPrefix(page, []byte("\x00\x00\x00\x00xxxxxxxx"))
+}
+
+func TestReadStoredState_omitsEventsOnlyIfTheyOutweighTheOtherTables(t *testing.T) {
+	t.Parallel()
+	const lastSeq = 40 // The events have 12 MB, of which 3.6 MB are surplus.
+	for packBytes, expected := range map[int]bool{smallPackBytes: true, 400_000: false} {
+		h := newBusyHistory(t, time.Millisecond, packBytes)
+		require.NoError(t, h.checkpointUntil(0, lastSeq, 1<<30))
+		require.NoError(t, withReader(h.directory, h.repo, lastSeq, func(r *reader) error {
+			request := h.newRequest(lastSeq+1, lastSeq+1)
+			update := newTableUpdate(request, h.readRows, r.image.GetSize())
+			err := update.readStoredState(r, request)
+			require.Less(t, update.firstCursor, update.bounds.oldestCursor, "expected surplus events")
+			require.Equal(t, expected, update.omitsEvents, "packBytes %d", packBytes)
+			return err
+		}))
+	}
 }

@@ -20,9 +20,9 @@ type tableUpdate struct {
 	// hasChunks and bounds describe the tables before the update, but after a rewind.
 	hasChunks, addsRows bool
 	bounds              retentionBounds
-	// firstCursor is the result of findFirstCursor before the update, and hasSurplusEvents is set if that is not the oldest cursor.
+	// firstCursor is the result of findFirstCursor before the update, and omitsEvents that of shouldOmitEvents.
 	firstCursor             uint64
-	hasSurplusEvents        bool
+	omitsEvents             bool
 	maxSurplusDatabaseBytes int64
 	// visible is nil unless many versions are pinned.
 	visible *visiblePacks
@@ -49,16 +49,14 @@ func newTableUpdate(request *actorapi.CheckpointRequest, readRows RowsReader, st
 
 // readStoredState makes the update start from the tables and the journal of r.
 func (u *tableUpdate) readStoredState(r *reader, request *actorapi.CheckpointRequest) (err error) {
-	oldestCursor, err := r.findOldestCursor(r.getTableSeq())
-	if err == nil {
-		u.firstCursor, err = r.findFirstCursor(r.getTableSeq())
+	if u.firstCursor, err = r.findFirstCursor(r.getTableSeq()); err == nil {
+		u.omitsEvents, err = r.shouldOmitEvents(u.firstCursor)
 	}
 	if err != nil {
 		return err
 	}
-	u.hasSurplusEvents = u.firstCursor < oldestCursor
 	// SQLite selects rows by columns that no checksum covers, and the new versions adopt its row counts.
-	if err := r.verifyTables(u.repo, u.hasSurplusEvents); err != nil {
+	if err := r.verifyTables(u.repo, u.omitsEvents); err != nil {
 		return err
 	}
 	journal := r.journal
@@ -123,7 +121,7 @@ func (u *tableUpdate) updateTables(db *database) error {
 	if err := db.pruneEvents(u); err != nil {
 		return err
 	}
-	if _, err := db.executeStatement(`COMMIT`); err != nil || !u.hasSurplusEvents {
+	if _, err := db.executeStatement(`COMMIT`); err != nil || !u.omitsEvents {
 		return err
 	}
 	// The pages of the events were not verified. A damaged one could have made SQLite free a page of another table.
