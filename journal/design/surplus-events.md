@@ -23,6 +23,7 @@ A rewind after a forced recovery already refuses a database whose bounds have mo
 A checkpoint of a database with surplus events omits table `events` from `integrity_check`. That guard exists because SQLite follows links
 that no checksum covers: deleting a damaged event can free a page of a pack. So the other tables are checked again after the
 update, before it commits. A test redirects such a link, and loses a pack without the second check.
+If the other tables are the larger part and few events are surplus, the whole database is [checked once instead](../bugs/pruning-memory.md#the-checkpoints-of-those-updates-took-minutes).
 
 A database keeps surplus events up to twice the repository's size, and at most 1 GiB. A push that stores a commit adds less to the events than
 to that size, so only ref changes without objects, or over 15,000 pushes/s, get less than ten minutes.

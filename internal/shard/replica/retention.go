@@ -43,6 +43,7 @@ func (r *Replica) updateTables(ctx context.Context, request *actorapi.Checkpoint
 	r.retainExportedDatabase(request.Repo)
 	err := r.setRetention(request)
 	if err == nil {
+		repodb.PrefetchForCheckpoint(ctx, r.config.DataDirectory, request.Repo)
 		_, err = worker.Call(ctx, r.config.Workers, request.Repo, actorapi.Checkpoint, request)
 	}
 	return err

@@ -37,9 +37,6 @@ const (
 	initialSchemaVersion = 1
 )
 
-// maxPrefetchBytes covers a database without chunk rows, of which an activation reads none.
-const maxPrefetchBytes = 4 << 20
-
 // pageSize is small because a typical pack row fills about half of a 4 KiB page.
 const pageSize = 2048
 
@@ -102,16 +99,6 @@ func Remove(dataDirectory string, repo model.RepoID) error {
 		}
 	}
 	return nil
-}
-
-// Prefetch starts reading a database into the page cache, if it exists. The node calls it
-// before a worker reads the file: a page counts against the cgroup that read it first, and
-// a worker's cgroup has room for very few.
-func Prefetch(dataDirectory string, repo model.RepoID) {
-	if descriptor, err := openForReading(GetPath(dataDirectory, repo)); err == nil {
-		_ = unix.Fadvise(descriptor, 0, maxPrefetchBytes, unix.FADV_WILLNEED)
-		_ = unix.Close(descriptor)
-	}
 }
 
 // database is a connection to the database of one repository. It is not safe for concurrent use.
