@@ -190,9 +190,11 @@ func (c *call) sendError(err error) {
 	if status.GetCode(err) == status.Unavailable && c.mayBeCopy() {
 		err = status.Errorf(status.OutcomeUnknown, "the cluster is unavailable, and this push may have been resent, so its outcome is unknown")
 	}
-	c.metrics.failures.WithLabelValues(string(status.GetCode(err))).Inc()
-	if c.ctx.Err() == nil && c.stopping.Err() == nil && failureLogLimiter.Allow() {
-		slog.Warn("request failed", "method", c.request.Method, "path", auth.RedactTokens(c.request.URL.Path), "error", auth.RedactTokens(err.Error()))
+	if isClientConnected := c.ctx.Err() == nil; isClientConnected {
+		c.metrics.failures.WithLabelValues(string(status.GetCode(err))).Inc()
+		if c.stopping.Err() == nil && failureLogLimiter.Allow() {
+			slog.Warn("request failed", "method", c.request.Method, "path", auth.RedactTokens(c.request.URL.Path), "error", auth.RedactTokens(err.Error()))
+		}
 	}
 	c.relay.sendError(err)
 }
