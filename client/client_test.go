@@ -183,3 +183,20 @@ func TestClient_rejectsStreamOfUnexpectedType(t *testing.T) {
 		require.ErrorContains(t, err, "not a gitfleet response")
 	})
 }
+
+func TestClient_quotesErrorBodyOfAnotherServer(t *testing.T) {
+	replies := []reply{{http.StatusBadRequest, "this port expects HTTPS\n"}}
+	runScript(t, replies, func(t *testing.T, c *Client, _ *scriptedTransport) {
+		_, err := c.GetRepository(t.Context(), "a/b")
+		require.ErrorContains(t, err, `"this port expects HTTPS"`)
+	})
+}
+
+func TestClient_connectionErrorKeepsEarlierResponse(t *testing.T) {
+	unavailable := reply{http.StatusServiceUnavailable, `{"error": {"code": "unavailable", "message": "shard 0 has no leader", "retryable": true}}`}
+	runScript(t, []reply{unavailable, {}}, func(t *testing.T, c *Client, _ *scriptedTransport) {
+		_, err := c.GetRepository(t.Context(), "a/b")
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+		require.ErrorContains(t, err, "shard 0 has no leader")
+	})
+}

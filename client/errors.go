@@ -95,7 +95,8 @@ func checkResponse(response *http.Response, r *request) error {
 // readError returns an *Error, unless a node's error body is incomplete. That is a lost response.
 func readError(response *http.Response) error {
 	var body api.ErrorResponse
-	err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body)
+	var received strings.Builder
+	err := json.NewDecoder(io.TeeReader(io.LimitReader(response.Body, maxErrorBytes), &received)).Decode(&body)
 	_, isSyntaxError := errors.AsType[*json.SyntaxError](err)
 	isFromNode := response.Header.Get(api.RequestIDHeader) != "" && strings.HasPrefix(response.Header.Get("Content-Type"), jsonType)
 	if err != nil && !isSyntaxError && isFromNode {
@@ -103,6 +104,9 @@ func readError(response *http.Response) error {
 	}
 	if err != nil || body.Error.Code == "" {
 		body.Error = api.Error{Message: response.Request.URL.Host + " answered " + response.Status + " without a gitfleet error body"}
+		if text := strings.TrimSpace(received.String()); text != "" {
+			body.Error.Message += fmt.Sprintf(": %.100q", text)
+		}
 	}
 	failure := newError(body.Error)
 	failure.StatusCode, failure.RequestID = response.StatusCode, response.Header.Get(api.RequestIDHeader)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -77,6 +78,7 @@ func IsRefused(err error) bool {
 func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt func(baseURL string) error) error {
 	deadline := time.Now().Add(c.config.RetryTimeout)
 	mayBeApplied, attemptCount, minAttemptCount := false, 0, 0
+	var lastResponse *Error
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		index, startTime := c.urlIndex.Load(), time.Now()
 		err := attempt(c.getBaseURL(index))
@@ -95,6 +97,12 @@ func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt fun
 			minAttemptCount = len(c.config.URLs)
 		} else if time.Since(startTime) >= slowAttemptDuration {
 			minAttemptCount = max(minAttemptCount, slowAttemptURLCount)
+		}
+		// The connection error of a node that is down must not hide why the other nodes failed.
+		if response, isResponse := errors.AsType[*Error](err); isResponse {
+			lastResponse = response
+		} else if lastResponse != nil {
+			err = fmt.Errorf("%w; the response to an earlier attempt was: %s", err, lastResponse.Error())
 		}
 		hasUntriedURL := attemptCount < min(minAttemptCount, len(c.config.URLs))
 		if delay := retryAfter + backoff/2 + rand.N(backoff/2); time.Until(deadline) > delay || hasUntriedURL {

@@ -203,3 +203,9 @@ def test_invalid_arguments_send_nothing() -> None:
     with pytest.raises(gitfleet.InvalidError, match="name must not have the type bytes"):
         client.create_repository(name=b"a/b")  # type: ignore[arg-type]
     assert not requests
+
+
+def test_error_quotes_body_of_another_server() -> None:
+    client, _ = script_client(httpx.Response(400, text="this port expects HTTPS\n"))
+    with pytest.raises(gitfleet.NotAppliedError, match="this port expects HTTPS"):
+        client.get_repository("a/b")

@@ -70,6 +70,8 @@ def classify_response(response: httpx.Response, body: bytes) -> AttemptError:
         message = f"{response.url.netloc.decode()} answered {status}, which is not a gitfleet response to this request"
         if response.has_redirect_location:
             message += f"; the redirect to {response.headers['Location']!r:.200} is not followed"
+        elif status >= 400 and (text := body.decode(errors="replace").strip()):
+            message += f": {text[:100]!r}"
         error_class = errors.UnavailableError if kind is FailureKind.UNANSWERED else errors.NotAppliedError
         error = error_class(message, None, status, request_id)
     retry_after = response.headers.get("Retry-After", "")
