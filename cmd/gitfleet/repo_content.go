@@ -138,10 +138,16 @@ func replaceControlCharacter(character rune) rune {
 }
 
 func formatChangedFile(file api.ChangedFile) string {
-	if file.Additions == nil {
-		return fmt.Sprintf("-\t-\t%s\t%s", file.Status, file.Path)
+	change := file.Status + "\t" + strings.Map(replaceControlCharacter, file.Path)
+	if file.RenamedFrom != "" {
+		change += "\trenamed from " + strings.Map(replaceControlCharacter, file.RenamedFrom)
+	} else if file.RenamedTo != "" {
+		change += "\trenamed to " + strings.Map(replaceControlCharacter, file.RenamedTo)
 	}
-	return fmt.Sprintf("%d\t%d\t%s\t%s", *file.Additions, *file.Deletions, file.Status, file.Path)
+	if file.Additions == nil {
+		return "-\t-\t" + change
+	}
+	return fmt.Sprintf("%d\t%d\t%s", *file.Additions, *file.Deletions, change)
 }
 
 func newRepoFilesCommand() *cobra.Command {

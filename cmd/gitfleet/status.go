@@ -13,6 +13,9 @@ import (
 	"gitfleet/api"
 )
 
+// maxPrintedShards keeps the summary and the recovery command on the screen.
+const maxPrintedShards = 10
+
 func newStatusCommand() *cobra.Command {
 	return newClientCommand("status", "Show the nodes and the health of the shards", func(s *session, _ []string) error {
 		cluster, err := s.client.GetCluster(s.ctx)
@@ -54,8 +57,11 @@ func printCluster(table io.Writer, cluster *api.Cluster) {
 	if len(cluster.UnhealthyShards) > 0 {
 		fmt.Fprintln(table, "\nUNHEALTHY SHARD\tLEADER\tREPLICAS\tFULL REPLICAS")
 	}
-	for _, shard := range cluster.UnhealthyShards {
+	for _, shard := range cluster.UnhealthyShards[:min(len(cluster.UnhealthyShards), maxPrintedShards)] {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", shard.Shard, formatLeader(shard), strings.Join(shard.Replicas, ","), strings.Join(shard.FullReplicas, ","))
+	}
+	if len(cluster.UnhealthyShards) > maxPrintedShards {
+		fmt.Fprintln(table, "More shards are unhealthy; --json lists up to 100.")
 	}
 }
 
