@@ -166,6 +166,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The cost of one catalog record for each Git landing](measurements/landing-records.md)
 - [The tail of the main job below saturation](measurements/main-job-tail.md)
 - [The cost of the main job](measurements/main-job.md)
+- [A new user's trial of the manual](measurements/manual-trial.md)
 - [The cost of many live sessions](measurements/many-sessions.md)
 - [Measurements of release 0b2bdf3](measurements/measurements-0b2bdf3.md)
 - [Runs behind the current figures](measurements/measurements.md)

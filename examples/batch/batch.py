@@ -63,6 +63,8 @@ class Sandbox:
     def run_program(self, *command: str) -> str:
         repository = self.task.repository
         settings = {"user.name": "Agent", "user.email": "agent@example.com"}
+        if certificate_path := os.environ.get("SSL_CERT_FILE"):
+            settings["http.sslCAInfo"] = os.path.abspath(certificate_path)
         for fork in [repository, *self.task.submodule_forks.values()]:
             settings[f"http.{fork.remote}.extraHeader"] = f"Authorization: Bearer {repository.token}"
         for name, fork in self.task.submodule_forks.items():
@@ -77,8 +79,10 @@ class Sandbox:
         return result.stdout.decode(errors="replace")
 
     def clone_fork(self) -> None:
-        remote = self.task.repository.remote
-        self.run_program("git", "clone", "--depth=1", "--recurse-submodules", "--shallow-submodules", remote, ".")
+        self.run_program("git", "clone", "--depth=1", self.task.repository.remote, ".")
+        if self.task.submodule_forks:
+            # Without --init, git skips the submodules that have no fork, whose origins have the later history.
+            self.run_program("git", "submodule", "update", "--depth=1")
 
     def save_workspace(self) -> None:
         self.run_program("gitfleet", "workspace", "save", "task")

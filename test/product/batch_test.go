@@ -164,3 +164,36 @@ func TestBatchExampleCollectsLastPushAndReportsAgentWithoutResult(t *testing.T) 
 	}
 	require.ErrorContains(t, runTask(url, "idle"), "task idle failed")
 }
+
+// runSingleTask runs the example harness for commit of eval/app, and requires its patch.
+func runSingleTask(t *testing.T, harness commandLine, python, commit string) {
+	outputDirectory := t.TempDir()
+	manifest := fmt.Sprintf(`{"baseline": "eval/app", "tasks": {"task": %q}}`, commit)
+	_, err := harness.tryProgram(manifest, python, "../../examples/batch/batch.py", "/dev/stdin", "eval", outputDirectory)
+	require.NoError(t, err)
+	patch, err := os.ReadFile(filepath.Join(outputDirectory, "task.patch"))
+	require.NoError(t, err)
+	require.Contains(t, string(patch), "+The answer to task")
+}
+
+func TestBatchExample_skipsUnlistedSubmodule(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	source := testcluster.NewWorkTree(t)
+	source.RunGit("update-index", "--add", "--cacheinfo", "160000,"+source.CommitFile("a", nil)+",theme")
+	commit := source.CommitFile(".gitmodules", []byte("[submodule \"theme\"]\n\tpath = theme\n\turl = ../missing\n"))
+	f.newCommandLine().runCommand("repo", "import", source.Directory, "eval/app")
+	harness, python := newPythonHarness(t, f.Nodes[0].URL, f.AdminToken)
+	runSingleTask(t, harness, python, commit)
+}
+
+func TestBatchExample_trustsPrivateCertificateAuthority(t *testing.T) {
+	t.Parallel()
+	_, pemPath := writeTestCertificate(t)
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, NodeFlags: []string{"--tls-certificate=" + pemPath, "--tls-key=" + pemPath}})
+	harness, python := newPythonHarness(t, cluster.Nodes[0].URL, cluster.AdminToken)
+	harness.environment = append(harness.environment, "SSL_CERT_FILE="+pemPath)
+	source := testcluster.NewWorkTree(t)
+	commit := source.CommitFile("a", nil)
+	harness.runCommand("repo", "import", source.Directory, "eval/app")
+	runSingleTask(t, harness, python, commit)
+}
