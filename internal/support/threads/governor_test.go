@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
@@ -42,7 +43,13 @@ func newSingleThreadGovernor(t *testing.T) *governor {
 	if GetLimit() == 1 {
 		t.Skip("GOMAXPROCS is 1")
 	}
-	t.Cleanup(func() { runtime.GOMAXPROCS(GetLimit()) })
+	t.Cleanup(func() {
+		runtime.GOMAXPROCS(GetLimit())
+		select {
+		case <-longWorkSignal: // It would wake the governor of a later test.
+		default:
+		}
+	})
 	g := &governor{sampledCount: 1}
 	g.updateThreadCount()
 	require.Equal(t, 1, runtime.GOMAXPROCS(0))
@@ -70,6 +77,7 @@ func TestRequestAll_isGrantedAndEndsWithoutASample(t *testing.T) {
 
 func TestUpdateThreadCount_keepsAllThreadsUntilAHoldHasNoRequest(t *testing.T) {
 	g := newSingleThreadGovernor(t)
+	expectedChangeCount := countChanges() + 1
 	for range 3 {
 		RequestAll()
 		g.holdTimeout = nil
@@ -78,9 +86,24 @@ func TestUpdateThreadCount_keepsAllThreadsUntilAHoldHasNoRequest(t *testing.T) {
 		g.updateThreadCount()
 		require.True(t, IsAtLimit(), "after a sample during the hold")
 	}
+	require.Equal(t, expectedChangeCount, countChanges(), "changes during consecutive holds")
 	g.holdTimeout = nil
 	g.updateThreadCount()
 	require.Equal(t, 1, runtime.GOMAXPROCS(0))
+}
+
+func TestUpdateThreadCount_shortensTheHoldOnlyForOneThread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newSingleThreadGovernor(t)
+		for sampledCount, expectedHold := range map[int]time.Duration{1: singleThreadHold, 2: samplePeriod} {
+			g.sampledCount, g.holdTimeout = sampledCount, nil
+			RequestAll()
+			g.updateThreadCount()
+			start := time.Now()
+			<-g.holdTimeout
+			require.Equal(t, expectedHold, time.Since(start), "sampledCount %d", sampledCount)
+		}
+	})
 }
 
 func TestGovern_restoresTheLimit(t *testing.T) {
