@@ -291,6 +291,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A new default branch moved the fork point](bugs/fork-point-default-branch.md)
 - [Forks of a deep parent waited for its whole collection](bugs/fork-waits-for-collection.md)
 - [The fork of a deep chain waits for a copy](bugs/fork-waits-for-flattening.md)
+- [A fork of a skipped version lost its packs with its parent](bugs/forks-of-skipped-versions.md)
 - [A one-line edit counted as a whole file](bugs/frequent-lines.md)
 - [A full backup was superseded by a concurrent one, and was not continued](bugs/full-backup-overlap-and-continuation.md)
 - [A full log disk lost the audit records of acknowledged changes](bugs/full-log-disk-loses-audit-records.md)

@@ -42,6 +42,8 @@ The repository stays unreadable, and is listed, in three cases. The survivor lac
 or the repository was written after an earlier forced recovery, so that the file could belong to the history which that one dropped.
 The skipped effects have no idempotency or audit records, and the namespace feed has only those events that had reached it. The repository's own feed has all.
 
+Forks of the skipped versions had [two further bugs](forks-of-skipped-versions.md).
+
 The first version left the cancellation of a retired file to the background copy. In some runs of its test, a scan had retired a pack as garbage, and `force-recover` marked it as lost
 before that copy ran. Applying the command now cancels the retirement, and an earlier scan retires nothing.
 

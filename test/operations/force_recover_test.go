@@ -34,10 +34,11 @@ type dataLoss struct {
 
 func startDataLoss(t *testing.T) *dataLoss { return startDataLossWith(t, testcluster.GetExecutable(t)) }
 
-func startDataLossWith(t *testing.T, executable string) *dataLoss {
+func startDataLossWith(t *testing.T, executable string, nodeFlags ...string) *dataLoss {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{
-		NodeCount: 4, ShardCount: lossShardCount, ConfigureNode: func(node *testcluster.Node) { node.Command[0] = executable },
+		NodeCount: 4, ShardCount: lossShardCount, NodeFlags: nodeFlags,
+		ConfigureNode: func(node *testcluster.Node) { node.Command[0] = executable },
 	})
 	c.WaitUntilBalanced()
 	d := &dataLoss{Cluster: c, t: t, rolledBackShard: 1, tree: testcluster.NewWorkTree(t)}

@@ -52,6 +52,18 @@ func (d *dataLoss) waitForStoredTips(filler string, tips map[*api.Repository]str
 	})
 }
 
+// startWithEarlierLog starts the stopped survivor on the directory earlier, plus its present databases and packs except absentFiles.
+func (d *dataLoss) startWithEarlierLog(earlier string, absentFiles map[string]int64) {
+	for path := range d.survivor.ListFiles("blobs", "repos") {
+		if _, isAbsent := absentFiles[path]; !isAbsent {
+			target := filepath.Join(earlier, strings.TrimPrefix(path, d.survivor.DataDirectory))
+			require.NoError(d.t, errors.Join(os.MkdirAll(filepath.Dir(target), 0o700), os.Rename(path, target)))
+		}
+	}
+	d.survivor.RestoreData(earlier)
+	d.survivor.Start()
+}
+
 // A snapshot or a repair can give a replica databases that have pruned the versions of its log.
 func TestForceRecover_advancesToTheLaterVersionsOfTheDatabases(t *testing.T) {
 	t.Parallel()
@@ -88,14 +100,7 @@ func TestForceRecover_advancesToTheLaterVersionsOfTheDatabases(t *testing.T) {
 	d.waitForStoredTips(filler, tips)
 	c.WaitUntilHealthy()
 	c.KillAll()
-	for path := range survivor.ListFiles("blobs", "repos") {
-		if _, isAbsent := absentFiles[path]; !isAbsent {
-			target := filepath.Join(earlier, strings.TrimPrefix(path, survivor.DataDirectory))
-			require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(target), 0o700), os.Rename(path, target)))
-		}
-	}
-	survivor.RestoreData(earlier)
-	survivor.Start()
+	d.startWithEarlierLog(earlier, absentFiles)
 
 	require.Equal(t, []string{incomplete.Name, updated.Name}, d.recoverAllShards().UnreadableRepositories)
 	d.waitForLogLine(incomplete.Name + ".* which this node lacks")

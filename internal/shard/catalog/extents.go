@@ -41,7 +41,7 @@ func (c *Catalog) publishExtents(repository *model.Repository, change *model.Cha
 // HasLostExtent reports whether version has an extent with IsLost.
 func (c *Catalog) HasLostExtent(version model.LayerID) bool {
 	for _, row := range scanRows[extentRow](&c.overlay, makeRepoKey(extentTable, version.Repo), "") {
-		if row.IsLost && row.AddedSeq <= version.Seq && (row.RetiredSeq == 0 || version.Seq < row.RetiredSeq) {
+		if row.IsLost && row.isVisibleAt(version.Seq) {
 			return true
 		}
 	}
@@ -67,6 +67,16 @@ func (c *Catalog) IsGarbage(key ExtentKey) bool {
 // IsPublished reports whether some retained version has the extent.
 func (c *Catalog) IsPublished(key ExtentKey) bool {
 	return getRow[extentRow](&c.overlay, makeExtentKey(key.Repo, key.Extent)) != nil
+}
+
+// RetainsExtent reports whether a pin on the version at seq keeps the extent.
+func (c *Catalog) RetainsExtent(key ExtentKey, seq uint64) bool {
+	row := getRow[extentRow](&c.overlay, makeExtentKey(key.Repo, key.Extent))
+	return row != nil && row.isVisibleAt(seq)
+}
+
+func (r *extentRow) isVisibleAt(seq uint64) bool {
+	return r.AddedSeq <= seq && (r.RetiredSeq == 0 || seq < r.RetiredSeq)
 }
 
 // IsStageClosed reports whether the applied log has opened and closed the stage at index.

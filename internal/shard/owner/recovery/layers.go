@@ -38,10 +38,24 @@ func (l Leader) checkLayer(ctx context.Context, call *kernel.CheckLayerCall) (*a
 		isOriginal = isOriginalVersion(c, layerID)
 		return nil
 	})
-	if err == nil && !isOriginal {
-		_, err = l.service.ExportRetainedLayer(ctx, layerID, new(layer.Layer))
+	if err != nil || isOriginal {
+		return nil, err
 	}
-	return nil, err
+	exported, err := l.service.ExportRetainedLayer(ctx, layerID, new(layer.Layer))
+	if err != nil {
+		return nil, err
+	}
+	// A database can have a version that the log has skipped, whose files no pin would keep.
+	return nil, l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		for _, stored := range exported.Packs {
+			for _, extent := range stored.ListFiles() {
+				if !c.RetainsExtent(catalog.ExtentKey{Repo: layerID.Repo, Extent: extent.ID}, layerID.Seq) {
+					return status.Errorf(status.SnapshotLost, "version %d of repository %s no longer retains extent %s", layerID.Seq, layerID.Repo, extent.ID)
+				}
+			}
+		}
+		return nil
+	})
 }
 
 // FindLayer implements findLayerMethod. A forced recovery keeps every entry that a replica which is not banned has
