@@ -14,8 +14,6 @@ import (
 type account struct {
 	// balance is negative for a deficit. reserved is the part of that for which requests wait in the bucket.
 	balance, reserved time.Duration
-	// prepaidCost is the part of the repository's last PrepayCostlyCall that no call has used yet.
-	prepaidCost time.Duration
 	// withinShareAt is when the repository's cheap requests so far, or the credit that the family has spent, fit in their share.
 	withinShareAt time.Duration
 	// busyUntil is withinShareAt for maxRepositoryShare of one CPU.
@@ -49,13 +47,6 @@ func (a *account) getDeficit() time.Duration { return max(-a.balance-a.reserved,
 // getRecentCredit returns about what the family has earned during the last sustainedLoadWindow.
 func (a *account) getRecentCredit(now time.Duration) time.Duration {
 	return scaleDuration(a.recentCredit, max(1-(now-a.creditedAt).Seconds()/sustainedLoadWindow.Seconds(), 0))
-}
-
-// takePrepaidCost returns the part of cost that was prepaid.
-func (a *account) takePrepaidCost(cost time.Duration) time.Duration {
-	taken := min(cost, a.prepaidCost)
-	a.prepaidCost -= taken
-	return taken
 }
 
 func (a *account) reserveDeficit(limit time.Duration) time.Duration {
@@ -249,27 +240,11 @@ func (l *Limiter) TryAdmitCostlyCall(key scheduler.Key) bool {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
-	if repository.takePrepaidCost(quantum) > 0 {
-		return true
-	}
 	if max(family.balance+family.getRecentCredit(now), repository.balance) >= longCallCost {
 		family.addBalance(-quantum)
 		return true
 	}
 	return now >= l.uncoveredUntil && l.cpu.takeSpareTokens(quantum, now) == quantum
-}
-
-// PrepayCostlyCall precedes the repetition of a call that TryAdmitCostlyCall has refused. It waits like
-// AdmitLongCall. TryAdmitCostlyCall then admits the calls of the repository until they have used longCallCost.
-func (l *Limiter) PrepayCostlyCall(ctx context.Context, key scheduler.Key) error {
-	if err := l.AdmitLongCall(ctx, key); err != nil {
-		return err
-	}
-	l.lockAndAdvance()
-	defer l.mutex.Unlock()
-	repository, _ := l.accounts.getAccounts(key)
-	repository.prepaidCost = longCallCost
-	return nil
 }
 
 // waitForDeficit waits in the flow of flowKey until the bucket, or the credit that the family of key
@@ -294,7 +269,6 @@ func (l *Limiter) ChargeWork(key scheduler.Key, cost time.Duration) {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
-	cost -= repository.takePrepaidCost(cost)
 	repository.addBalance(-cost)
 	repository.addBalance(min(l.chargeFamily(family, cost, now), max(-repository.balance, 0)))
 	uncoveredTime := scaleDuration(min(cost, family.getDeficit()), 1/l.cpu.rate)

@@ -111,42 +111,6 @@ func TestLimiter_TryAdmitCostlyCall_boundsFirstCallsOfManyFamilies(t *testing.T)
 	})
 }
 
-func TestLimiter_PrepayCostlyCall_admitsOnlyThePrepaidCost(t *testing.T) {
-	runSimulation(t, func(t *testing.T, s *simulation) {
-		s.startCongestion()
-		s.startClients(100*time.Millisecond, listKeys("a", 0, 50)...)
-		time.Sleep(sustainedLoadWindow)
-		forks := listKeys("b", 1, 2)
-		require.False(t, s.TryAdmitCostlyCall(forks[0]))
-		require.NoError(t, s.PrepayCostlyCall(s.ctx, forks[0]))
-		require.False(t, s.TryAdmitCostlyCall(forks[1]), "another repository of the family")
-		require.True(t, s.TryAdmitCostlyCall(forks[0]))
-		s.ChargeWork(forks[0], longCallCost-quantum)
-		require.False(t, s.TryAdmitCostlyCall(forks[0]), "after longCallCost")
-		require.Zero(t, s.measureWait(t, forks[0], RequestCost), "the prepaid cost was charged twice")
-	})
-}
-
-func TestLimiter_PrepayCostlyCall_limitsRepeatedCallsToTheElasticRate(t *testing.T) {
-	for _, cost := range []time.Duration{longCallCost, 10 * longCallCost} {
-		runSimulation(t, func(t *testing.T, s *simulation) {
-			s.startCongestion()
-			var total atomic.Int64
-			for _, key := range listKeys("a", 1, 4) {
-				s.tasks.Go(func() {
-					for s.ctx.Err() == nil && s.PrepayCostlyCall(s.ctx, key) == nil {
-						assert.True(t, s.TryAdmitCostlyCall(key))
-						time.Sleep(cost)
-						s.ChargeWork(key, cost-quantum) // TryAdmitCostlyCall has charged a quantum.
-						total.Add(int64(cost))
-					}
-				})
-			}
-			require.InEpsilon(t, minElasticShare, measureRates(&total)[0], 0.2, "cost %v", cost)
-		})
-	}
-}
-
 func TestLimiter_AdmitBody_delaysOnlyLargeBodiesWithoutCredit(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		s.startCongestion()

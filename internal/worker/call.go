@@ -44,9 +44,6 @@ type route struct {
 	history model.RepoID
 	// isBatch is set for the validation of small pushes, which their owner can also decide without it.
 	isBatch bool
-	// canPrepay is set for a push that has not yet waited for the limiter. If the limiter refuses it in a shared worker, it
-	// waits and is repeated there once, because an exclusive worker would cost several times as much as the push.
-	canPrepay bool
 	// requestBytes is the memory that the call needs whatever the repository contains.
 	requestBytes int
 	affinity     affinity
@@ -133,7 +130,7 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 	case *actorapi.FetchRequest:
 		chosen.key = request.Repo.GetFamilyKey()
 	case *actorapi.PrepareRequest:
-		chosen.key, chosen.queue, chosen.canPrepay = request.Repo.GetFamilyKey(), p.queues.write, true
+		chosen.key, chosen.queue = request.Repo.GetFamilyKey(), p.queues.write
 	case *actorapi.StageRequest:
 		chosen.key, chosen.queue, chosen.isLong = request.Repo.GetFamilyKey(), p.queues.write, request.IsMajor
 		if methodID == actorapi.Ingest.GetID() {
@@ -199,11 +196,6 @@ func (p *Pool) runAttempts(ctx context.Context, chosen route, attempt func(*proc
 			}
 		}
 		switch code := status.GetCode(err); {
-		case chosen.canPrepay && isLimiterRefusal(err):
-			chosen.canPrepay = false
-			if err := prepayCall(ctx, chosen); err != nil {
-				return lease{}, err
-			}
 		case p.moveCall(&chosen, code):
 		case hasExited && deathCount < maxDeathCount && ctx.Err() == nil:
 			chosen.isExclusive = chosen.isExclusive || deathCount >= isolationDeathCount

@@ -55,20 +55,6 @@ func requestCostlyCall(node *transport.Conn, account *budget.Account) error {
 
 var errElastic = status.Errorf(status.NeedsExclusive, "small requests need the shared worker")
 
-// isLimiterRefusal reports whether err is a worker's copy of errElastic.
-func isLimiterRefusal(err error) bool { return err.Error() == errElastic.Error() }
-
-// prepayCall waits until the limiter admits a call that it has refused. The permit bounds the number of such waiters in
-// the limiter, where each would reduce the share of all other elastic work in its namespace.
-func prepayCall(ctx context.Context, chosen route) error {
-	permit, err := acquirePermit(ctx, chosen.queue, scheduler.Request{Key: chosen.key})
-	if err != nil {
-		return err
-	}
-	defer permit.Release()
-	return limiter.Get().PrepayCostlyCall(ctx, chosen.key)
-}
-
 func registerCostMethods(mux *transport.Mux) {
 	chargeMethod.Handle(mux, func(_ context.Context, report *costReport) (*actorapi.Empty, error) {
 		limiter.Get().ChargeWork(report.getKey(), report.Cost)
