@@ -356,6 +356,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Ref names that mislead clients, and unprotected refs](bugs/misleading-ref-names.md)
 - [Open: a rejected push gets an unknown outcome while releases are mixed](bugs/mixed-gateways-unknown-outcome.md)
 - [A move waits for a node that cannot store extents, even if it drains](bugs/move-waits-for-failing-extent-store.md)
+- [Open: pushes of many commits to new forks wait for seconds on a loaded node](bugs/multi-commit-pushes-wait.md)
 - [A firewall test failed on a kernel with Multipath TCP](bugs/multipath-tcp-test-listener.md)
 - [A second process takes the name of a seed at which nodes queue](bugs/name-check-in-seed-queue.md)
 - [A repeated namespace deletion reported no more repositories](bugs/namespace-deletion-reused-plan.md)

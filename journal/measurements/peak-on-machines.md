@@ -63,7 +63,7 @@ So the ratios show that nothing grows badly with the cluster, and not that a lar
 ## The failed setup
 
 The first attempt set up both windows together, with 900,000 sessions each, beside the population. That is 15,000 concurrent requests. All 80 session processes gave up, after 39,577 refusals and 9,596 timeouts in all.
-A session's setup is one push of up to 54 commits. Against a cold baseline such a push counts as a costly call, and on an overloaded node it then waits in the queue `exclusive-write`, for up to 30 s.
+A session's setup is one push of up to 54 commits. Such a push [counts as a costly call](../bugs/multi-commit-pushes-wait.md), and on an overloaded node it then waits in the queue `exclusive-write`, for up to 30 s.
 Nine servers had shown the same for their first 20 s, and the wrong guess was that it would pass as quickly. With 5,000 concurrent requests the setup of 500,000 sessions took 40 s.
 
 The second machine to destroy was meant to own 200,000 repositories too, but it had given up its leaderships when `populate --owner` asked for them.
