@@ -28,7 +28,7 @@ Baselines larger than the default of 3,072 files, and a failover, were not tried
 
 ## What was tried
 
-Both options let a refused push wait for 5 ms of elastic capacity, and then repeat it once in the shared worker.
+Both options let a refused push wait for 5 ms of elastic capacity, and then repeat it once in the shared worker. The second is commit dd9023578, which 5276e962b removes.
 The probe is that of `bench neighbours`: another user's pushes and clones of up to 2.5 MB, here beside the tenant `compressible-pushes`.
 
 | | Exclusive calls for 2,100 setups | Slowest process's setup, s | Slowest push, s | Probe, s |
