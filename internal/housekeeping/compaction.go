@@ -36,11 +36,9 @@ const (
 	minFlattenBytes = 64 << 10
 	// maxKeptAncestors is the longest lineage after flattening, whatever the layers' sizes.
 	maxKeptAncestors = 12
+	// maxInheritedRefBytes bounds the ref entries of the layers after the first, which a worker holds even if they are superseded.
+	maxInheritedRefBytes = 16 << 20
 )
-
-// maxInheritedRefBytes bounds the ref entries of the layers after the first, which a worker holds even if they
-// are superseded. Only tests change it.
-var maxInheritedRefBytes int64 = 16 << 20
 
 // PlanMerge returns the range of packs that a minor or a major compaction has to merge now.
 // A minor one considers the packs after the newest one of MajorPackBytes, and a major one

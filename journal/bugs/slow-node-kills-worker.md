@@ -11,4 +11,5 @@
   The watchdog between nodes already had the first rule. The limit of one minute without an answer stays.
 - **Rejected:** Counting every transferred byte as progress. Small requests would hide a stopped worker until they had filled the pipe.
 - **Tests:** `TestCall_slowReaderInTheNodeIsNoHang` and `TestConn_IsDelayingPeer_dependsOnWhichEndHasToMoveBytes`.
-  The test that failed is about flattening, and now exceeds a limit of 1 MiB with 375 tags instead of 16 MiB with 6,000. It still fails if `KeepsLineage` is ignored.
+  The test that failed is about flattening. It was reduced to 375 tags, which replaced the real limit of 16 MiB and could hide a wrong inference, so it has its 6,000 again.
+  With the race detector it passed six of six runs on one or two busy cores, in 4 to 18 s.

@@ -19,6 +19,7 @@ func TestJoinWave_postponesBalancingButNotRepair(t *testing.T) {
 	current := plan.NewMap("test", nodes[:3], 64)
 	current = current.Apply(current.NewUpdate(nodes[3:], nil))
 	now := time.Now()
+	require.False(t, isJoinWaveRunning(plan.NewMap("test", nodes[:3], 64), now, now), "no node is empty")
 	require.True(t, isJoinWaveRunning(current, now, now.Add(9*joinPausePerNode)))
 	require.False(t, isJoinWaveRunning(current, now, now.Add(10*joinPausePerNode)))
 	require.Empty(t, plan.PlanUrgentMoves(current, 8, nil))

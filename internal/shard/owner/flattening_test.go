@@ -23,16 +23,8 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-// TestMain sets these limits, because the workers are separate processes.
-const (
-	// testGrowthBytes replaces the growth limit of 1 GiB.
-	testGrowthBytes = 1 << 20
-	// testInheritedRefBytes replaces the limit of 16 MiB on inherited refs.
-	testInheritedRefBytes = 1 << 20
-)
-
-//go:linkname maxInheritedRefBytes gitfleet/internal/housekeeping.maxInheritedRefBytes
-var maxInheritedRefBytes int64
+// testGrowthBytes replaces the growth limit of 1 GiB. TestMain sets it, because the workers are separate processes.
+const testGrowthBytes = 1 << 20
 
 //go:linkname maxInheritedGrowthBytes gitfleet/internal/worker/actor.maxInheritedGrowthBytes
 var maxInheritedGrowthBytes int64
@@ -53,11 +45,11 @@ func newDeltaPush(target shardapi.Target, oldTip object.ID) *shardapi.PushReques
 	return &shardapi.PushRequest{Target: target, Updates: updates, Pack: builder.Encode()}
 }
 
-// createLineageWithExcessRefs returns a repository in shard whose forks inherit over testInheritedRefBytes of refs, so that their pushes wait for a flattening.
+// createLineageWithExcessRefs returns a repository in shard whose forks inherit over 16 MiB of refs, so that their pushes wait for a flattening.
 func (c *routedCluster) createLineageWithExcessRefs(shard model.ShardID) (newest shardapi.Target, tip object.ID) {
 	newest = c.createRepository(shardapi.CreateRequest{Target: c.newTarget(shard)})
 	tip = c.requirePush(newCommitPush(newest, object.ID{}, "root"))
-	updates := newTagUpdates(strings.Repeat(strings.Repeat("x", 249)+"/", 4), 375, object.ID{})
+	updates := newTagUpdates(strings.Repeat(strings.Repeat("x", 249)+"/", 4), 6000, object.ID{})
 	for generation := range 3 {
 		newest = c.createRepository(shardapi.CreateRequest{Target: c.newTarget(shard), Parent: new(newest)})
 		tip, updates = c.requirePush(newCommitPush(newest, tip, fmt.Sprint(generation))), slices.Clone(updates)

@@ -28,7 +28,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	maxInheritedGrowthBytes, maxInheritedRefBytes = testGrowthBytes, testInheritedRefBytes
+	maxInheritedGrowthBytes = testGrowthBytes
 	worker.RunIfRequested()
 	// All nodes share the limiter of this process. At this size, the load of one test neither delays nor refuses the requests of another.
 	const limiterCPUCount = 4096
