@@ -13,3 +13,6 @@
 - **Tests:** `TestCall_slowReaderInTheNodeIsNoHang` and `TestConn_IsDelayingPeer_dependsOnWhichEndHasToMoveBytes`.
   The test that failed is about flattening. It was reduced to 375 tags, which replaced the real limit of 16 MiB and could hide a wrong inference, so it has its 6,000 again.
   With the race detector it passed six of six runs on one or two busy cores, in 4 to 18 s.
+
+The first fix asked only the kernel for unread bytes. If the node had read the answer to a ping together with an earlier frame, the answer waited in the
+connection's own buffer, and the worker was still killed. The test failed in 13 of 24 concurrent runs. The buffer now counts too.

@@ -79,7 +79,7 @@ func (c *Conn) IsDelayingPeer() bool {
 	stream, isSocket := c.stream.(*socket.Conn)
 	isWriting := c.isWriting
 	c.mutex.Unlock()
-	return isSocket && (stream.HasUnreadBytes() || isWriting && stream.IsOutputPipeEmpty())
+	return isSocket && (stream.HasUnreadBytes() || stream.HasBufferedBytes() || isWriting && stream.IsOutputPipeEmpty())
 }
 
 // takeQueueAndUnlock returns an empty buffer if no frame is queued.

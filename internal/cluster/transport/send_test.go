@@ -97,7 +97,12 @@ func TestConn_IsDelayingPeer_dependsOnWhichEndHasToMoveBytes(t *testing.T) {
 	conn.isWriting = false
 	require.False(t, conn.IsDelayingPeer(), "every frame has been sent and read")
 
-	_, err = peer.Write([]byte{0})
+	_, err = peer.Write([]byte{0, 0})
 	require.NoError(t, err)
 	require.True(t, conn.IsDelayingPeer(), "this end has unread input")
+
+	require.NoError(t, conn.readFull(make([]byte, 1)))
+	require.True(t, conn.IsDelayingPeer(), "this end has buffered input")
+	require.NoError(t, conn.readFull(make([]byte, 1)))
+	require.False(t, conn.IsDelayingPeer(), "this end has read its buffer")
 }

@@ -16,8 +16,8 @@ import (
 
 const discardedDatabaseCount = 3
 
-func openReplicaWithDatabases(t *testing.T) *Replica {
-	r := openStoredReplica(t, new(transporttest.Cluster), 1, ignoringObserver{})
+func openReplicaWithDatabases(t *testing.T, freeBytes int64) *Replica {
+	r := openReplicaOnDisk(t, new(transporttest.Cluster), 1, ignoringObserver{}, diskspace.NewFixedMonitor(freeBytes))
 	for range discardedDatabaseCount {
 		writeDatabase(t, r.config.DataDirectory, model.NewRepoID(r.id), 1)
 	}
@@ -34,14 +34,14 @@ func waitUntilRemoved(t *testing.T, dataDirectory string) {
 }
 
 func TestDestroy_removesTheDatabasesInTheBackground(t *testing.T) {
-	r := openReplicaWithDatabases(t)
+	r := openReplicaWithDatabases(t, diskspace.MinForExtents)
 	require.NoError(t, r.Destroy())
 	require.NoDirExists(t, repodb.GetShardDirectory(r.config.DataDirectory, r.id))
 	waitUntilRemoved(t, r.config.DataDirectory)
 }
 
 func TestDestroy_unlinksNoDatabaseAndTheNextProcessRemovesThem(t *testing.T) {
-	r := openReplicaWithDatabases(t)
+	r := openReplicaWithDatabases(t, diskspace.MinForExtents)
 	r.store.directoryRemoval.Stop()
 	require.NoError(t, r.Destroy())
 	require.Empty(t, r.store.ListStoredShards())
@@ -58,9 +58,8 @@ func TestDestroy_unlinksNoDatabaseAndTheNextProcessRemovesThem(t *testing.T) {
 }
 
 func TestDestroy_freesALowDiskBeforeItReturns(t *testing.T) {
-	r := openReplicaWithDatabases(t)
+	r := openReplicaWithDatabases(t, diskspace.MinForExtents-1)
 	r.store.directoryRemoval.Stop()
-	r.store = &Store{config: Config{DataDirectory: r.config.DataDirectory, Disk: diskspace.NewFixedMonitor(diskspace.MinForExtents - 1)}}
 	require.NoError(t, r.Destroy())
 	require.NoDirExists(t, repodb.GetShardDirectory(r.config.DataDirectory, r.id))
 	require.Empty(t, listDiscardedPaths(r.config.DataDirectory, ""))

@@ -28,11 +28,15 @@ func (c *resetCounter) OnReset() { c.resetCount++ }
 
 // openStoredReplica returns a replica of shard 1 with a stored catalog, but without a Raft group or workers.
 func openStoredReplica(t *testing.T, cluster *transporttest.Cluster, node model.NodeID, observer Observer) *Replica {
+	return openReplicaOnDisk(t, cluster, node, observer, diskspace.NewMonitor(t.TempDir()))
+}
+
+func openReplicaOnDisk(t *testing.T, cluster *transporttest.Cluster, node model.NodeID, observer Observer, disk *diskspace.Monitor) *Replica {
 	directory, network := t.TempDir(), cluster.StartNetwork(t, node)
 	extents, err := filestore.Open(filepath.Join(directory, "blobs"), network, cluster)
 	require.NoError(t, err)
 	t.Cleanup(extents.Close)
-	store, err := Open(Config{DataDirectory: directory, Network: network, Directory: cluster, Extents: extents, Disk: diskspace.NewMonitor(directory)})
+	store, err := Open(Config{DataDirectory: directory, Network: network, Directory: cluster, Extents: extents, Disk: disk})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	store.RegisterMethods(transport.NewMux())

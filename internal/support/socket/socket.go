@@ -38,6 +38,8 @@ type Conn struct {
 	// stallLock, if set, is released before each wait for the peer to read.
 	stallLock                Releaser
 	sentBytes, receivedBytes atomic.Uint64
+	// isBuffering is input != nil, for other goroutines than the reader.
+	isBuffering atomic.Bool
 
 	input        *[readBufferBytes]byte
 	unread       []byte
@@ -91,6 +93,7 @@ func (s *Conn) Read(output []byte) (int, error) {
 	if s.unread = s.unread[count:]; len(s.unread) == 0 {
 		readBuffers.Put(s.input)
 		s.input, s.unread = nil, nil
+		s.isBuffering.Store(false)
 	}
 	return count, nil
 }
@@ -100,6 +103,7 @@ func (s *Conn) tryRead(descriptor uintptr) (done bool) {
 	count, errno := transferBytes(s.readTrap, descriptor, input[:], 0)
 	if errno == 0 && count > 0 {
 		s.input, s.unread = input, input[:count]
+		s.isBuffering.Store(true)
 		s.receivedBytes.Add(uint64(count))
 		s.hasUnansweredInput.Store(s.delaysAcknowledgments)
 		return true
@@ -285,6 +289,9 @@ func (s *Conn) HasUnreadBytes() bool {
 	_ = s.raw.Control(func(descriptor uintptr) { count, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
 	return count > 0
 }
+
+// HasBufferedBytes reports whether the read buffer holds bytes that Read has not returned.
+func (s *Conn) HasBufferedBytes() bool { return s.isBuffering.Load() }
 
 // IsClosed reports whether this process has closed the connection.
 func (s *Conn) IsClosed() bool { return s.raw.Control(func(uintptr) {}) != nil }
