@@ -4,8 +4,8 @@
 Do the three keep serving while they send everything, how long does that take, and do the owners end within 20% of even? Processes on one machine share
 its idle cores and have no network, so they cannot show a sender that has one core and a slow link.
 
-**Answer.** With 100 nodes they did. With 973 nodes the cluster of 6721651 stopped serving, for four reasons that are now removed. The last run refused no request, and ended with
-7 to 9 leaderships on each node. It needed a restart with one further change to get there in time, so **no single run of the final code has gone from the start to the balance.**
+**Answer.** With 100 nodes they did. With 973 nodes the cluster of 6721651 stopped serving, for four reasons that are now removed. [Two later runs](#the-large-run)
+grew to 973 and 995 nodes unaided, and refused no request. **1,000 machines were not available, so the largest had 499.**
 
 ## Method
 
@@ -47,6 +47,25 @@ bench rebalance --urls SEEDS --live-nodes 973 --start-at TIME
 4. **Campaigns did not back off.** 8,192 leaderless replicas each campaigned three times a second, which took a third of a seed's CPU time. The gain of the backoff was not measured alone.
 
 The limit of a node also fell with its replicas, so the seeds emptied ever more slowly. A planner test that completes all moves of a round together missed the overfilling of run 6. The test now completes half of them.
+
+## The large run
+
+The question for 1,000 machines was whether the seeds cope when every peer is a separate machine. The provider refused a cluster of more than 500, so the run had 499 one-core machines
+and one generator. The three seeds ran one node each, and the others two, with `--cgroup=off`. A rehearsal repeated run 7. Both used e0985b5a, in which balancing waits for
+joins under any placement leader, and each ran once. The network was the same tunnel. It delays the first packet to a peer that has been silent for half a minute.
+
+| 60 operations/s for 480 s, 2,000 written forks | 973 nodes on 100 machines | 995 nodes on 499 machines | Target |
+|---|--:|--:|--:|
+| All joined; balanced, s | 61; 356 | 74; 412 | |
+| Refused, failed or wrong, of 29,000 | 0 | 0 | 0 |
+| Push p99; the control's, ms | 680; 164 | 967; 287 | |
+| Leaderships of a node, with a mean of 8.4 and 8.2 | 8 to 9 | 7 to 9 | Within 20% |
+| Restart after SIGKILL: every shard has a leader; three copies, s | 30; 31 | 4.3; 6.2 | 60 |
+| Idle CPU of a node and its workers for 30 s: median machine; highest | 0.6%; **1.5%** | 0.7%; **2.2%** | 1.5% |
+| Slowest of ten listings, s | **1.3** | 0.43, and 0.52 after the restart | 1 |
+| Slowest of ten revocations, s | **1.1** | 0.77, and **1.4** after the restart | 1 |
+
+One of the 499 machines exceeded the target for idle CPU. The rehearsal's listings and revocations ran beside the load. The restart had a warm page cache.
 
 ## What stands in the way
 
