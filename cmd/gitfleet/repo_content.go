@@ -150,10 +150,19 @@ func formatChangedFile(file api.ChangedFile) string {
 	return fmt.Sprintf("%d\t%d\t%s", *file.Additions, *file.Deletions, change)
 }
 
+func formatTreeEntry(entry api.TreeEntry) string {
+	return strings.Map(replaceControlCharacter, entry.Name)
+}
+
+// formatSearchMatch leaves the line's content unchanged, as git grep does.
+func formatSearchMatch(match api.SearchMatch) string {
+	return fmt.Sprintf("%s:%d:%s", strings.Map(replaceControlCharacter, match.Path), match.Line, match.Text)
+}
+
 func newRepoFilesCommand() *cobra.Command {
 	var revision string
 	command := newRepositoryCommand("files NAMESPACE/NAME [DIRECTORY]", "List the files of a commit", func(s *session, name string, arguments []string) error {
-		return printLines(s, s.client.ListFiles(s.ctx, name, revision, cmp.Or(arguments...)), func(entry api.TreeEntry) string { return entry.Name })
+		return printLines(s, s.client.ListFiles(s.ctx, name, revision, cmp.Or(arguments...)), formatTreeEntry)
 	})
 	command.Flags().StringVar(&revision, "ref", "", revisionHelp)
 	return command
@@ -163,9 +172,7 @@ func newRepoSearchCommand() *cobra.Command {
 	var query client.SearchQuery
 	command := newRepositoryCommand("search NAMESPACE/NAME TEXT [PATH]", "Print the lines of a commit that contain a text", func(s *session, name string, arguments []string) error {
 		query.Text, query.Path = arguments[0], cmp.Or(arguments[1:]...)
-		return printLines(s, s.client.SearchText(s.ctx, name, query), func(match api.SearchMatch) string {
-			return fmt.Sprintf("%s:%d:%s", match.Path, match.Line, match.Text)
-		})
+		return printLines(s, s.client.SearchText(s.ctx, name, query), formatSearchMatch)
 	})
 	flags := command.Flags()
 	flags.StringVar(&query.Revision, "ref", "", revisionHelp)

@@ -19,3 +19,8 @@ func TestFormatChangedFile_replacesControlCharacters(t *testing.T) {
 	file := api.ChangedFile{Status: "added", Path: "a\nb", RenamedFrom: "\x1bc"}
 	require.Equal(t, "-\t-\tadded\ta\uFFFDb\trenamed from \uFFFDc", formatChangedFile(file))
 }
+
+func TestFileLists_replaceControlCharactersOfPaths(t *testing.T) {
+	require.Equal(t, "a\uFFFDb", formatTreeEntry(api.TreeEntry{Name: "a\nb"}))
+	require.Equal(t, "\uFFFDc:3:\tx", formatSearchMatch(api.SearchMatch{Path: "\x1bc", Line: 3, Text: "\tx"}))
+}

@@ -31,7 +31,7 @@ func (v livenessVotes) addVotes(reachable, unreachable []model.NodeID) {
 }
 
 // failureDetector derives node records from reports during one leader term. Its times are
-// monotonic and local, so a new leader restarts every grace period.
+// monotonic and local. A new leader takes downSince from its downTimes.
 type failureDetector struct {
 	term        uint64
 	startedAt   time.Time
