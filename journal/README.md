@@ -173,6 +173,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The tail of the mixed scenario](measurements/mixed-scenario.md)
 - [The user's peak on 100 servers, with faults](measurements/peak-on-machines.md)
 - [What stands between plain git and 1.3 times](measurements/plain-git.md)
+- [An independent check of the promises before release 0.5](measurements/promises-before-0.5.md)
 - [Bottlenecks on separate machines](measurements/real-machines.md)
 - [Comparisons between releases](measurements/release-comparisons.md)
 - [Release 0b2bdf3 on separate machines](measurements/scale-0b2bdf3.md)
