@@ -17,6 +17,7 @@
 ## A skipped prune
 
 The command also leaves `RepoState.Collected` unchanged. If a skipped effect was a collection, the next prune finds nothing to remove, and reports `retaining_forks` as 0 while an older fork has the objects.
-The fix is to extend `Collected` over all earlier versions in `skipEffects`, which changes how the entry is applied. It is open: `TestForceRecover_knownIssueForgetsASkippedPrune`.
+It is open: `TestForceRecover_knownIssueForgetsASkippedPrune`. Extending `Collected` over all earlier versions in `skipEffects` would correct the count, but looks unsafe from the code. The next
+checkpoint would then erase every unpinned version, also those of forks that have not yet claimed their pins again. A safe fix needs a stored mark that only the count reads.
 
 From the code alone, a skipped first LFS upload does not turn on `require_lfs_objects` either. That was not tried.
