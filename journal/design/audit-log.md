@@ -90,7 +90,7 @@ node holds their records in memory and stores them as soon as it can. Keep that 
 ### Log lines
 
 The node that serves a change also logs a line with the message `audit` and the level `info`, without a rate limit. The owner of a
-repository logs its expiry. A crash or a blocked log output can lose these lines.
+repository logs its expiry. A crash or a blocked log output can lose these lines, and a change of leader can lose that of an expiry.
 
 A line has the fields above, except `repo` and `repo_id`, and there is one for each request. Its `outcome` is `applied`,
 `replayed` for a repeated `Idempotency-Key`, or `unknown` after a 500 or a 504.

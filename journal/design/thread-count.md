@@ -175,6 +175,21 @@ That form alternated with its parent, 0cec0f9, in windows of 30 s. No operation 
 **The tail pays for it,** as it did when the governor was added, and the p99s stay within their limits. The cause of the p99.9 was not traced. One candidate is a sync that follows a write
 of more than 4 ms, so a database's sync now asks again. That was added after these runs, and its effect was not measured.
 
+**A review** measured another candidate: work that calls `RequestAll` once and outlasts the hold. A test program ran the governor and a 2 ms timer at a quarter of a CPU, on four cores of a busy machine.
+Cells are the timer's longest delay during the work in ms, as the median of seven trials, for two runs.
+
+| Work after one `RequestAll` | Before | After |
+| --- | --- | --- |
+| None | 7, 4 | 4, 6 |
+| A computation of 40 ms | 6, 5 | **17, 17** |
+| A computation of 300 ms | 26, 23 | 29, 21 |
+| Eight of those at once | 89, 61 | 105, 90 |
+| A blocking system call of 300 ms | 8, 7 | 8, 4 |
+| Three goroutines with ten such calls of 10 ms each | 10, 2 | 8, 7 |
+
+The longest delay of all was 190 ms before and 157 ms after. So such work delays a request or a tick of Raft by about 10 to 20 ms for each computing goroutine, until the runtime preempts it
+or the next sample adds threads, but it does not stop them. Whether that explains the p99.9 was not shown. The limiter's request after a high scheduling delay is also shorter now.
+
 ## The skeleton on the same machine
 
 The skeleton sends the scenario's messages through real sockets, TLS and syncs, without Git, Raft or clones. It was extended with an open loop,

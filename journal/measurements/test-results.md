@@ -406,3 +406,25 @@ The other 22:
 | `repair_delays_sessions`, `cpu_loss` | A p99 of 877 ms against 59 ms; no set-up | **Undecided.** Both measure latency, and were not repeated on a quiet machine |
 
 On dac0d40, 193 of the 671 mutations of the safety rules ran, and each failed its test. They include all 145 whose line had changed since 813a9df. **The other 478 did not run.**
+
+### The independent check of those decisions
+
+A reviewer who wrote neither the changes nor the adapted scripts compared each with its original. Every run is a single one, on 2fbaadd unless another commit is named.
+
+| Script | Verdict | Evidence |
+| --- | --- | --- |
+| `returning_nodes_lose_pushes` | As strict as the new promise, that each push is in the cluster or in a salvage | It fails for 8 of 8 pushes if the salvaged disks are copies from before them. It would pass without any acknowledged push, and accepts either salvage, so a stricter copy required all 8 as branch tips in both. That holds |
+| The four scripts of landings | As strict, for `landing=rebase` | Their checks are unchanged, and all fail on 5c1499f, where replaying was the default. Keep running the originals too, because the copies no longer cover the default |
+| `amended_copy_suppresses_original`, unchanged | It still fails, as intended | The client removes a file by amending a merge commit. For Git that reverts an ancestor, and a landing must not restore it |
+| `expiry_lacks_audit_record` | Stricter for records, and no longer a check of log lines | It fails on a build that omits one record in 256. The line was lost in a clean restart, although the manual named only crashes. The manual is corrected |
+| `purged_forks_block_checkpoints_by_oom` | The check of OOM kills is as strict. **The longer wait is rejected** | It still fails on 5c1499f, with 20 to 24 OOM kills on each node. But the 120 s had exposed [a real regression](../bugs/pruning-memory.md#the-checkpoints-of-those-updates-took-minutes), which 480 s hides. Use the original |
+| `nginx_resends_delete` | As strict | It fails with the binary and `nginx.conf` of 5c1499f |
+| The two that follow the redirect | As strict | Both fail on 5c1499f. The copy of a push goes to the URL of its original |
+| The other scripts with `--lost` | As strict | By reading only: their final checks are unchanged, and no older build has that flag |
+| `owner_lags_cluster_version` | As strict only through its new check of audit records | By reading only: 06eae7c already has the behavior of its two older checks |
+| `compare_omits_line_counts_during_upgrade` | **Obsolete, and no evidence** | Both releases have line counts, so it cannot show its bug. A rolling upgrade from 679e562 is no longer supported |
+| `correlated_failures` | It fails only where [availability is not promised](../../docs/guarantees.md#not-promised) | See below |
+
+In `correlated_failures`, the rolling restart and the lost zone blocked nothing, and two losses blocked only the 23 shards of both lost nodes. The two failing scenarios lose a node, and crash others within 1 s of it.
+The script ends right after `remove --accept-data-loss`, so it had not checked the blocked repositories for lost pushes. A copy continued for 20 s. In both scenarios every blocked repository
+had a replica on the lost node, and after the removal all 96 accepted pushes and none had lost one.

@@ -19,7 +19,7 @@ The [promises](guarantees.md) rest on the rules below. Before you change the cod
 packages are relative to internal/. Each section is a file of [test/rules/testdata](../test/rules/testdata), which
 also has the mutations: small changes of the code that break a rule and must fail its test.
 
-    go test ./test/rules -timeout 1h -mutations    # takes about ten minutes, and is not part of .ci/run
+    go test ./test/rules -timeout 2h -mutations    # takes about an hour on four cores, and is not part of .ci/run
     go test ./test/rules -update                   # generates this page
 
 To add a rule, add its text, its test and a mutation to one of those files, and generate this page.
