@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -94,7 +95,12 @@ func TestSalvage_namesAnLFSObjectThatTheLaterAncestorLacks(t *testing.T) {
 	forkNode.Start()
 
 	require.NoError(t, f.admin.PurgeRepository(t.Context(), fork))
-	f.pruneNow("team/baseline")
+	testcluster.WaitUntil(t, func() error {
+		if f.pruneNow("team/baseline").RemovedBytes == 0 {
+			return errors.New("the protection of the upload, which is rounded up to a second, has not ended")
+		}
+		return nil
+	})
 	f.createBackup(f.admin)
 	_, err := f.salvageDirectory(forkDisk)
 	require.ErrorContains(t, err, fork+" points to the LFS object "+pointer.OID.String())
