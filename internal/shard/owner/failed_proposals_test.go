@@ -78,6 +78,8 @@ func TestReleaseAncestors_keepsThePinOnTheParentUnlessEveryStepSucceeds(t *testi
 				requireCommand(t, forks, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 1, Phase: catalog.RebuildingPins}})
 			}
 			requireCommand(t, ancestors, catalog.Command{Delete: &parent})
+			// A new replica is no copy yet, which alone would keep the pin.
+			waitUntil(t, func() bool { return forks.asExtents().CheckCopies(t.Context(), forks.Group.GetStatus().Voters) == nil })
 			t.Log(forks.asGC().ReviewLineage(getRecord(t, forks, fork)))
 			require.NotEmpty(t, listSeqsOfPin(t, ancestors, parent, fork))
 		})
