@@ -175,6 +175,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [What stands between plain git and 1.3 times](measurements/plain-git.md)
 - [An independent check of the promises before release 0.5](measurements/promises-before-0.5.md)
 - [Bottlenecks on separate machines](measurements/real-machines.md)
+- [The measurements of release 0.5](measurements/release-0.5.md)
 - [Comparisons between releases](measurements/release-comparisons.md)
 - [Release 0b2bdf3 on separate machines](measurements/scale-0b2bdf3.md)
 - [The tail and the idle cost on 250 machines](measurements/scale-250-machines.md)
