@@ -405,7 +405,7 @@ The other 22:
 | `purged_forks_block_checkpoints_by_oom` | Its set-up was not checkpointed in 120 s, three times | It waits for the shared disk, and 06eae7c was as slow beside it. With 480 s for the set-up and the same checks, it holds on dac0d40 in 198 s |
 | `repair_delays_sessions`, `cpu_loss` | A p99 of 877 ms against 59 ms; no set-up | **Undecided.** Both measure latency, and were not repeated on a quiet machine |
 
-On dac0d40, 193 of the 671 mutations of the safety rules ran, and each failed its test. They include all 145 whose line had changed since 813a9df. **The other 478 did not run.**
+On dac0d40, 193 of the 671 mutations of the safety rules ran, and each failed its test. They include all 145 whose line had changed since 813a9df. The other 478 ran [later](#every-mutation-of-the-safety-rules).
 
 ### The independent check of those decisions
 
@@ -428,3 +428,12 @@ A reviewer who wrote neither the changes nor the adapted scripts compared each w
 In `correlated_failures`, the rolling restart and the lost zone blocked nothing, and two losses blocked only the 23 shards of both lost nodes. The two failing scenarios lose a node, and crash others within 1 s of it.
 The script ends right after `remove --accept-data-loss`, so it had not checked the blocked repositories for lost pushes. A copy continued for 20 s. In both scenarios every blocked repository
 had a replica on the lost node, and after the removal all 96 accepted pushes and none had lost one.
+
+## Every mutation of the safety rules
+
+All 673 mutations ran, in about 50 minutes on four shared cores: 481 on 2fbaadd, and the other 192 on d173a7a. Runs whose build failed, because files of the build cache had been deleted, were repeated.
+
+**One survived:** that of `MayLackPins` in the release of ancestors. Its test could review the lineage before the fork's new replica counted as a copy, which alone keeps the pin.
+The mutation then survived 3 of 75 further runs. The test now waits for the copy, and catches it in 200 of 200 runs. All five mutations of that rule were repeated on d173a7a.
+
+Each of the others failed its test, one of them by a panic. Each ran once, so another such race could have been missed. The unmutated tests were not run beside them.
