@@ -105,6 +105,9 @@ Four clusters ran `neighbours --files 256 --commits 20 --warmup 2s --duration 8s
 Eleven tenants have no result. The runs had a time limit of 312 s, before which one cluster did not report its last tenant. Another ended with an error during or after `abandoned-requests`.
 Its rows and its message were lost to a limit on the output, so it is not known whether the time limit caused that error. No session operation failed beside the other 29.
 
+One attempt to reproduce that error used a slightly earlier build, on two vCPUs of a busy machine that the generator shared. It ended normally, but **966 session operations were refused or failed
+beside `abandoned-requests`,** and the p99 rose from 225 ms to 4.2 s. Beside `namespace-feeds` it rose from 113 to 541 ms. Those two tenants need a run on a quiet machine.
+
 | Ratio of p99s | Tenants, with the p99 beside them and alone in ms |
 |---|---|
 | Above 2: nine | `idle-feeds` 166/22, `idle-connections` 221/35, `long-ref-names` 123/33, `creation-storm` 73/22, `ref-churn` 62/21, `merge-storm` 29/11, `fast-large-pushes` 87/33, `hidden-haves` 102/46, `token-storm` 55/27 |
