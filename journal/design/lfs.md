@@ -75,5 +75,5 @@ One run each. The first two ran on a quiet 32-core machine, with the servers on 
 
 [A later entry](busy-neighbours.md) has the causes of that miss, and their fixes.
 
-The run with 1 GiB is in [Performance](../../docs/performance.md#feeds-lfs-and-backups). One with 20 GiB did not finish within its timeout of 95 s. The largest object
-that git-lfs has uploaded so far has 600 MiB.
+The run with 1 GiB is in [Performance](../../docs/performance.md#feeds-lfs-and-backups). One with 20 GiB did not finish within its timeout of 95 s. With d173a7a4, git-lfs later uploaded
+an object of 20 GiB, almost all zeros, to a single node over plain HTTP in 139 s. Its download took 36 s and had the right hash, and the node process peaked at 127 MiB. That size has not run with three copies.

@@ -33,3 +33,6 @@ Three earlier runs failed through errors of the checker. It took the 404 of an e
 and missed that the replay of a write which `force-recover` had dropped applies it again.
 
 A review of the newest changes found [two bugs in forks of skipped versions](../bugs/forks-of-skipped-versions.md), which no run under load reached. One is fixed, and one is a known issue.
+
+After the last fix, the check was repeated on d173a7a4 with seed 31, beside a full test run, and found no violation. The fault harness also passed there, with seed 4201, 50 faults and 541,000 operations.
+The benchmark of neighbours shows [a violation of P9](release-0.5.md#abandoned-requests), which is a known issue.

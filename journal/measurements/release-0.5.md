@@ -114,3 +114,14 @@ beside `abandoned-requests`,** and the p99 rose from 225 ms to 4.2 s. Beside `na
 | At most 2: twenty | `slow-large-pushes` 48/34, `shallow-clones` 30/27, `event-feeds` 77/58, `compressible-pushes` 56/41, `many-file-commits` 77/63, `pipelined-requests` 63/42, `code-searches` 26/103, `slow-small-pushes` 64/36, `restricted-forks` 35/25, `slow-clones` 67/40, `hot-repository` 90/52, `delta-bombs` 38/64, `large-comparisons` 34/51, `invalid-tokens` 70/49, `garbage-collections` 46/56, `many-refs` 40/28, `fast-archives` 55/36, `huge-fetch-requests` 49/52, `mid-sized-pushes` 37/21, `fork-chains` 74/44 |
 
 With nine misses, this run cannot reach the target of 32 of 40. `repair` did not run; [its last runs](../design/repair-share.md) used nearly this code.
+
+## Abandoned requests
+
+`neighbours --server-cpus 0-11 --tenants abandoned-requests --duration 15s` then ran once for each build, on an otherwise idle machine. Neither run had a wrong answer.
+
+| Build | Sessions' operations a second | Refused or failed | p99 beside the tenant; alone, ms |
+|---|--:|--:|--:|
+| d173a7a4 | 5,478 | **6,946**; the printed one was a 429 | 1,638; 80 |
+| 06eae7c | 5,328 | 0 | 373; 48 |
+
+So this is probably a regression. Its cause was not investigated. The cache of archives and the new limiter both came between those builds.
