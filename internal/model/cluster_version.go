@@ -13,13 +13,15 @@ const (
 	ClusterVersion3 ClusterVersion = 3
 	// ClusterVersion4 is the version of release 06eae7c.
 	ClusterVersion4 ClusterVersion = 4
-	// ClusterVersion5 is described in docs/formats.md.
+	// ClusterVersion5 is the version of release f6cda109.
 	ClusterVersion5 ClusterVersion = 5
+	// ClusterVersion6 is described in docs/formats.md.
+	ClusterVersion6 ClusterVersion = 6
 	// MinClusterVersion is the lowest version at which this release runs: the highest one of the
 	// previous release. Data and log entries of the earlier versions are only read.
-	MinClusterVersion = ClusterVersion4
+	MinClusterVersion = ClusterVersion5
 	// SupportedClusterVersion is the highest version that this release reads.
-	SupportedClusterVersion = ClusterVersion5
+	SupportedClusterVersion = ClusterVersion6
 )
 
 // Normalize returns ClusterVersion1 for the zero value of an omitted field, and otherwise v.

@@ -18,8 +18,9 @@ const (
 	Version2Release = "679e562"
 	Version3Release = "5c1499f"
 	Version4Release = "06eae7c"
+	Version5Release = "f6cda109"
 	// PreviousRelease is the only one that can run beside this checkout.
-	PreviousRelease = Version4Release
+	PreviousRelease = Version5Release
 )
 
 // releaseBuilds maps a release to the function that builds it once.

@@ -40,10 +40,10 @@ func TestCheckPeerVersion_refusesOnlyPeersOfThisClusterBelowTheMinimum(t *testin
 		expectedError string
 	}{
 		"first release":   {callerInfo{ClusterID: "own"}, "supports only cluster version 1"},
-		"empty old node":  {callerInfo{ClusterVersion: 2, SupportedVersion: 3}, "supports only cluster version 3"},
-		"before the rise": {callerInfo{ClusterID: "own", ClusterVersion: 3, SupportedVersion: 4}, "runs at cluster version 3"},
-		"after the rise":  {callerInfo{ClusterID: "own", ClusterVersion: 4, SupportedVersion: 4}, ""},
-		"empty node":      {callerInfo{ClusterVersion: 2, SupportedVersion: 4}, ""},
+		"empty old node":  {callerInfo{ClusterVersion: 3, SupportedVersion: 4}, "supports only cluster version 4"},
+		"before the rise": {callerInfo{ClusterID: "own", ClusterVersion: 4, SupportedVersion: 5}, "runs at cluster version 4"},
+		"after the rise":  {callerInfo{ClusterID: "own", ClusterVersion: 5, SupportedVersion: 5}, ""},
+		"empty node":      {callerInfo{ClusterVersion: 4, SupportedVersion: 5}, ""},
 		"another cluster": {callerInfo{ClusterID: "other", ClusterVersion: 3, SupportedVersion: 3}, ""},
 	} {
 		if err := checkPeerVersion(&testCase.peer, "own"); testCase.expectedError == "" {

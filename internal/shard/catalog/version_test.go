@@ -11,7 +11,7 @@ import (
 )
 
 func TestCommand_SetVersion_isTheFirstByte(t *testing.T) {
-	for _, version := range []model.ClusterVersion{model.ClusterVersion4, model.ClusterVersion5} {
+	for _, version := range []model.ClusterVersion{model.MinClusterVersion, model.SupportedClusterVersion} {
 		command := &Command{Commit: &Commit{ExpectedSeq: 1, Pushes: []Push{{Result: []byte{1}}}}}
 		require.NoError(t, command.SetVersion(version))
 		require.EqualValues(t, version, command.Encode()[0])
@@ -48,14 +48,4 @@ func TestCommand_SetVersion_checksTheKeysOfThePreviousRelease(t *testing.T) {
 	minVersionKeys = slices.DeleteFunc(slices.Clone(releasedKeys), func(key string) bool { return key == "tk" })
 	require.ErrorContains(t, command.SetVersion(previous), `key "tk"`)
 	require.NoError(t, command.SetVersion(model.SupportedClusterVersion))
-}
-
-// A replica of the previous release would skip these keys, and then store other rows than the leader.
-func TestCommand_SetVersion_refusesTheTimeErrorAndTheAuditKeysAtVersion4(t *testing.T) {
-	for key, command := range map[string]*Command{
-		"te": {TimeError: 1}, "as": {SealAudit: 1}, "ar": {ReserveAudit: 1}, "au": {Audit: new(model.AuditRecord)},
-	} {
-		require.ErrorContains(t, command.SetVersion(model.ClusterVersion4), `key "`+key+`"`)
-		require.NoError(t, command.SetVersion(model.ClusterVersion5))
-	}
 }
