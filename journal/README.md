@@ -440,6 +440,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [After disk pressure, a restore returned an earlier repository of the name](bugs/restore-of-earlier-holder.md)
 - [A fork with 99,000 kept tags could not be restored](bugs/restore-of-large-tag-list.md)
 - [A restore attached a fork to a damaged pack of the cluster](bugs/restore-shared-damaged-pack.md)
+- [One tenant could end the restore windows of all others](bugs/restore-windows-ended-early.md)
 - [One broken ref made a whole repository unrestorable](bugs/restore-with-broken-ref.md)
 - [A restored database kept a pruned secret](bugs/restored-collected-range.md)
 - [A restored descendant retains later objects of its ancestor](bugs/restored-descendant-retains-later-objects.md)

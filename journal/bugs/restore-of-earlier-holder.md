@@ -5,4 +5,4 @@
 - **Cause:** Windows end by size, and a restore takes the newest repository that has one.
 - **Fix:** `reclaimSpace` first ends the windows of the name's earlier holders, oldest first.
 - **Cost:** Those windows end too, with one log entry each.
-- **Test:** `TestReclaimSpace_leavesNoEarlierHolderOfTheNameToRestore`.
+- **Superseded:** windows [no longer end early](restore-windows-ended-early.md), and the test went with the mechanism.

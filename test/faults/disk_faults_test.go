@@ -134,11 +134,6 @@ func (h *harness) fillDisk() {
 	lost := h.pickLostNode()
 	full := h.pickNode(lost)
 	h.logf("  fill the disk of %s", full.ID)
-	h.load.SetRestoreWindow(0) // Disk pressure ends restore windows.
-	defer func() {
-		time.Sleep(restoreWindow + time.Second) // The windows that began under pressure have then ended.
-		h.load.SetRestoreWindow(restoreWindow)
-	}()
 	defer h.setFailpoint(full, failpoint.LowDiskSpace)()
 	if h.random.IntN(2) == 0 {
 		h.checkLiveness()

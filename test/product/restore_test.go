@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,18 +93,21 @@ func TestRestoreWindowEnds(t *testing.T) {
 	f.requireStatus(404, f.AdminToken, "POST", "/v1/repos/team/app/restore", nil)
 }
 
-func TestRestoreWindowEndsEarlyWhenFollowerDiskIsFull(t *testing.T) {
+func TestRestoreWindowDoesNotEndEarlyOnAFullDisk(t *testing.T) {
+	const restoreWindow = 10 * time.Second
 	directories := map[string]string{}
-	f := startFixtureWithOptions(t, testcluster.Options{NodeFlags: []string{"--restore-window=1h"}, ConfigureNode: func(node *testcluster.Node) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeFlags: []string{"--restore-window=" + restoreWindow.String()}, ConfigureNode: func(node *testcluster.Node) {
 		directories[node.ID] = t.TempDir()
 		node.Command = append([]string{"env", failpoint.DirectoryVariable + "=" + directories[node.ID]}, node.Command...)
 	}})
 	f.createWithLargePack("team/app")
 	live, _ := f.createWithReadme("other/live")
 	follower := f.Nodes[(f.GetOwner("team/app").Index+1)%len(f.Nodes)]
-	f.Nodes[0].DeleteRepository("team/app")
 	require.NoError(t, os.WriteFile(filepath.Join(directories[follower.ID], string(failpoint.LowDiskSpace)), nil, 0o600))
+	deletedAt := time.Now()
+	f.Nodes[0].DeleteRepository("team/app")
 	f.waitUntilCollected("team")
+	require.GreaterOrEqual(t, time.Since(deletedAt), restoreWindow)
 	f.requireStatus(404, f.AdminToken, "POST", "/v1/repos/team/app/restore", nil)
 	f.requireOwnTokenStatus(200, live)
 }

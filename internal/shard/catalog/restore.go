@@ -90,17 +90,6 @@ func (c *Catalog) restoreRepository(command *Command) Outcome {
 	return c.recordResult(command, appendValue(nil, &repository))
 }
 
-// ListLargestRestorable returns up to limit restorable repositories, largest first.
-func (c *Catalog) ListLargestRestorable(limit int) (repositories []*model.Repository) {
-	for _, id := range scanRows[model.RepoID](&c.overlay, restorableSizeTable, "") {
-		repositories = append(repositories, c.GetRepository(*id))
-		if len(repositories) == limit {
-			break
-		}
-	}
-	return repositories
-}
-
 func (c *Catalog) endRestoreWindow(command *Command) Outcome {
 	repository := c.GetRepository(*command.EndRestoreWindow)
 	if repository == nil || repository.Phase != model.Restorable {

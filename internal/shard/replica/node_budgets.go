@@ -1,31 +1,12 @@
 package replica
 
-import (
-	"context"
-
-	"gitfleet/internal/storage/diskspace"
-	"gitfleet/internal/support/wait"
-)
-
 // This file has what all replicas of a node share, so that its cost does not grow with their number.
 
 const (
-	diskPressureCheckInterval = 16 * wait.IdlePeriod
 	// nodeCachedRowCount rows of about 250 bytes are divided among the replicas of a node.
 	nodeCachedRowCount = 1 << 19
 	minCachedRowCount  = 64
 )
-
-func (s *Store) watchDiskPressure(ctx context.Context) {
-	for wait.Sleep(ctx, wait.GetAlignedDelay(diskPressureCheckInterval)) {
-		if s.config.Disk.CheckFreeBytes(diskspace.MinForExtents) == nil {
-			continue
-		}
-		for _, value := range s.replicas.Range {
-			value.(*Replica).DiskPressureTask.Notify()
-		}
-	}
-}
 
 // resizeRowCache gives the catalog its part of nodeCachedRowCount. The caller holds r.mutex or excludes other users.
 func (r *Replica) resizeRowCache() {

@@ -34,9 +34,7 @@ type Observer interface {
 
 // Replica is this node's copy of one data shard, and its multiraft.StateMachine.
 type Replica struct {
-	// DiskPressureTask is notified every few seconds while the disk refuses extents. The owner starts it.
-	DiskPressureTask wait.Task
-	usageSample      atomic.Pointer[usageSample]
+	usageSample atomic.Pointer[usageSample]
 
 	id       model.ShardID
 	config   Config

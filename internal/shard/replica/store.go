@@ -86,7 +86,6 @@ func Open(config Config) (*Store, error) {
 	}
 	s.startDirectoryRemoval(ctx)
 	go s.runScrub(ctx)
-	go s.watchDiskPressure(ctx)
 	return s, nil
 }
 

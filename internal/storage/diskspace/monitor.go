@@ -16,11 +16,8 @@ import (
 // Below a watermark of free bytes the work is refused, which leaves room for the next more important
 // kind. Deletions are never refused.
 const (
-	// Below MinForRestoreWindows, deleted repositories are collected before their restore window ends.
-	// Below MinForExtents, replicas first get replicaMoveTimeout to start moving to other nodes.
-	MinForRestoreWindows = 768 << 20
-	MinForExtents        = 1 << 30
-	MinForWrites         = 512 << 20
+	MinForExtents = 1 << 30
+	MinForWrites  = 512 << 20
 	// MinForAuditedChanges applies to settings, restores and new tokens, whose audit records no deletion frees.
 	MinForAuditedChanges = 256 << 20
 	MinForCheckpoints    = 32 << 20
@@ -29,8 +26,6 @@ const (
 
 	// ownerChangeTimeout exceeds the time in which placement moves leadership off a full disk.
 	ownerChangeTimeout = 6 * time.Second
-
-	replicaMoveTimeout = time.Minute
 
 	sampleInterval = 250 * time.Millisecond
 )
@@ -45,8 +40,6 @@ type Monitor struct {
 	freeBytes int64
 	// fullSince is when freeBytes fell below MinForExtents, or zero.
 	fullSince time.Time
-	// movingAt is the time of the last call of RecordReplicaMove.
-	movingAt time.Time
 }
 
 // NewMonitor returns a Monitor of the file system that holds directory.
@@ -110,23 +103,4 @@ func (m *Monitor) CheckOwnerSpace(minimum int64) error {
 		return status.Errorf(status.Unavailable, "%s", status.Convert(err).Message)
 	}
 	return err
-}
-
-// RecordReplicaMove notes that a shard of this node is being copied, which may free its space.
-func (m *Monitor) RecordReplicaMove() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.movingAt = time.Now()
-}
-
-// MustEndRestoreWindows reports whether the space of deleted repositories is needed: the disk is nearly
-// full, or it refuses extents and no replica has been moving for replicaMoveTimeout.
-func (m *Monitor) MustEndRestoreWindows() bool {
-	freeBytes, err := m.sampleFreeBytes()
-	if err != nil || freeBytes >= MinForExtents {
-		return false
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return freeBytes < MinForRestoreWindows || min(time.Since(m.fullSince), time.Since(m.movingAt)) > replicaMoveTimeout
 }

@@ -2,27 +2,12 @@ package records
 
 import (
 	"context"
-	"log/slog"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"gitfleet/internal/cluster/router"
-	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/owner/kernel"
-	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
-	"gitfleet/internal/support/wait"
-	"gitfleet/internal/worker/actorapi"
-)
-
-const (
-	// One round of ReclaimSpace ends after reclaimBatchSize repositories or ReclaimBatchBytes.
-	reclaimBatchSize  = 64
-	ReclaimBatchBytes = 64 << 20
 )
 
 // getRestoreWindow returns the value of catalog.Command.RestoreWindow for a deletion or an expiry.
@@ -81,65 +66,3 @@ func (l Leader) RestoreRepository(ctx context.Context, call *shardapi.ChangeCall
 		return &catalog.Command{Restore: &catalog.Restore{Name: call.Target.Name, TTLSeconds: call.Settings.GetTTLSeconds()}}, nil
 	})
 }
-
-// startReclamation asks the leader to end restore windows while this replica's disk is nearly full. It
-// runs on followers too, because a node with a full disk gives up its leaderships.
-func (s *shardState) startReclamation() {
-	reporter := s.Replica.NewTaskReporter("reclamation")
-	s.Replica.AddTask(&s.Replica.DiskPressureTask, 0, func() time.Duration {
-		if group, err := s.Replica.GetGroup(); err == nil && len(group.GetRole().Learners) > 0 {
-			s.Config.Disk.RecordReplicaMove()
-		}
-		if !s.Config.Disk.MustEndRestoreWindows() {
-			return wait.Never
-		}
-		if hasRestorable, _ := replica.QueryCatalog(s.Replica, func(c *catalog.Catalog) bool { return len(c.ListLargestRestorable(1)) > 0 }); !hasRestorable {
-			return wait.Never
-		}
-		_, err := router.Call(s.Replica.Context(), s.Router, reclaimSpaceMethod, &kernel.ShardCall{Shard: s.ShardID})
-		reporter.ReportResult(err)
-		return kernel.RetryInterval
-	})
-}
-
-// ReclaimSpace ends the restore windows of the largest deleted repositories, which frees the most for the fewest.
-func (l Leader) ReclaimSpace(context.Context, *kernel.ShardCall) (*actorapi.Empty, error) {
-	largest, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) []*model.Repository { return c.ListLargestRestorable(reclaimBatchSize) })
-	if err != nil {
-		return nil, err
-	}
-	var group errgroup.Group
-	var byteCount int64
-	lastByName := map[string]*model.Repository{}
-	for _, repository := range largest {
-		if last := lastByName[repository.Name]; last == nil || last.DeletedIndex < repository.DeletedIndex {
-			lastByName[repository.Name] = repository
-		}
-		byteCount += repository.SizeBytes
-		if byteCount >= ReclaimBatchBytes {
-			break
-		}
-	}
-	for _, last := range lastByName {
-		group.Go(func() error { return l.endRestoreWindowsUpTo(last) })
-	}
-	return nil, group.Wait()
-}
-
-// endRestoreWindowsUpTo first ends the windows of the earlier holders of last.Name, which a restore would otherwise return instead of last.
-func (l Leader) endRestoreWindowsUpTo(last *model.Repository) error {
-	repositories, err := replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) []*model.Repository { return c.ListRestorableUpTo(last) })
-	if err != nil {
-		return err
-	}
-	for _, repository := range repositories {
-		if _, err := l.Propose(&catalog.Command{EndRestoreWindow: &repository.State.ID}); err != nil {
-			return err
-		}
-		slog.Warn("ended a restore window early because a replica's disk is nearly full",
-			"repository", repository.Name, "repository_id", repository.State.ID.String(), "size_bytes", repository.SizeBytes)
-	}
-	return nil
-}
-
-var reclaimSpaceMethod = transport.NewMethod[kernel.ShardCall, actorapi.Empty](188).WithTimeout(transport.ShortTimeout)

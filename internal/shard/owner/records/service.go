@@ -44,7 +44,6 @@ func NewService(node *kernel.Node, feed *feed.Service, fork *fork.Service) *Serv
 		state := &shardState{Shard: shard, service: s}
 		shard.AddObserver(state)
 		shard.AddTask(state.startExpiry)
-		shard.AddTask(state.startReclamation)
 		return func(l kernel.Leader) Leader { return Leader{l, s, state} }
 	})
 	return s
@@ -57,7 +56,6 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	kernel.Handle(s.Feature, shardapi.Update, Leader.UpdateRepository)
 	kernel.Handle(s.Feature, shardapi.Delete, Leader.DeleteRepository)
 	kernel.Handle(s.Feature, shardapi.Restore, Leader.RestoreRepository)
-	kernel.Handle(s.Feature, reclaimSpaceMethod, Leader.ReclaimSpace)
 	kernel.Handle(s.Feature, shardapi.ListDerivedTokens, Leader.listDerivedTokens)
 	kernel.Handle(s.Feature, shardapi.GetBaseIndex, Leader.getBaseIndex)
 	kernel.Handle(s.Feature, shardapi.Resolve, Leader.resolveAttempt)
