@@ -22,9 +22,6 @@ func (s *Server) listAuditRecords(c *call) error {
 	if err := cmp.Or(markInvalid(limitError), cursorError); err != nil {
 		return err
 	}
-	if s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		return status.Errorf(status.Unavailable, "the audit log requires cluster version 5; finish upgrading every node")
-	}
 	listed, err := s.backend.ReadAuditLog(c.ctx, shardapi.ReadAuditCall{Namespace: c.Subject, Token: c.Claims.ID, After: after, Limit: limit})
 	if err != nil {
 		return err

@@ -42,12 +42,9 @@ func formatAuditPath(requestURL *url.URL) string {
 	return compact.RequestURI()
 }
 
-// newAuditRecord returns the record that the log entry of the call's change stores, or nil before cluster version 5.
+// newAuditRecord returns the record that the log entry of the call's change stores.
 // The catalog replaces namespace if the change is that of a repository.
 func (c *call) newAuditRecord(namespace string) *model.AuditRecord {
-	if c.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		return nil
-	}
 	record := c.describeChange()
 	record.Namespace, record.Path, record.Body = namespace, truncateText(record.Path, maxAuditTextBytes), truncateText(record.Body, maxAuditTextBytes)
 	return record
@@ -79,9 +76,6 @@ func (s *Server) auditOperation(c *call, operation func() error) error {
 // appendAuditRecord stores a record of the call in any shard. After auditWaitTimeout it continues in the background.
 func (s *Server) appendAuditRecord(c *call, namespace string, outcome model.AuditOutcome) {
 	record := c.newAuditRecord(namespace)
-	if record == nil {
-		return
-	}
 	record.Outcome = outcome
 	finished := wait.NewSignal()
 	go func() {

@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"gitfleet/internal/gateway/httpserver"
-	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
@@ -21,18 +20,10 @@ import (
 // binaryProbeBytes is how much of a file Git searches for a NUL byte to call it binary.
 const binaryProbeBytes = 8000
 
-// version5Parameters lists, by content handler, the parameters that an owner of cluster version 4 would ignore.
-var version5Parameters = map[string][]string{"/archive": {"prefix"}, "/log": {"base"}, "/diff": {"path", "merge_base"}, "/compare": {"path", "merge_base"}}
-
 // openContent passes the call's query to the content handler at handlerPath in the repository's actor.
 func (s *Server) openContent(c *call, handlerPath string) (*http.Response, error) {
-	if err := s.checkLFSParameter(c); err != nil {
+	if _, err := c.parseFlag("lfs"); err != nil {
 		return nil, err
-	}
-	for _, name := range version5Parameters[handlerPath] {
-		if c.query.Get(name) != "" && s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-			return nil, status.Errorf(status.Unavailable, "%s requires cluster version 5; finish upgrading every node", name)
-		}
 	}
 	stopPolling := httpserver.CancelOnDisconnect(c.writer)
 	defer stopPolling()

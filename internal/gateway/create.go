@@ -80,14 +80,14 @@ func (s *Server) forkRepository(c *call) error {
 }
 
 func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels map[string]string, landing string, requiresLFSObjects *bool, options tokenOptions) error {
-	var labelsErr, landingErr, lfsErr error
-	request.LFSMode, lfsErr = s.parseLFSMode(requiresLFSObjects)
+	var labelsErr, landingErr error
+	request.LFSMode = parseLFSMode(requiresLFSObjects)
 	if landing != "" {
-		request.Landing, landingErr = s.parseLandingMode(landing)
+		request.Landing, landingErr = parseLandingMode(landing)
 	}
 	request.Labels, labelsErr = convertLabels(labels)
 	options.access = cmp.Or(options.access, api.AccessWrite)
-	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), checkMaxBytes(request.MaxBytes), labelsErr, landingErr, lfsErr, s.checkTokenOptions(c, auth.RepositoryScope, &options)); err != nil {
+	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), checkMaxBytes(request.MaxBytes), labelsErr, landingErr, s.checkTokenOptions(c, auth.RepositoryScope, &options)); err != nil {
 		return err
 	}
 	issuedAt, err := s.authority.ReadIssueTime(c.ctx)

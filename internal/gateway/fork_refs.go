@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -39,5 +38,5 @@ func (s *Server) parseForkRefs(input *api.ForkRequest) (refs []model.Ref, _ erro
 		}
 		refs = append(refs, model.Ref{Name: name, ID: id})
 	}
-	return refs, cmp.Or(s.requireVersion5("refs", hasRefs), s.requireVersion5("fork_point", input.ForkPoint != ""))
+	return refs, nil
 }

@@ -34,9 +34,6 @@ func (s *Server) changeLabel(c *call, change model.LabelChange) (*model.Reposito
 	if err := api.ValidateLabel(change.Key, change.Value); err != nil {
 		return nil, markInvalid(err)
 	}
-	if s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		return nil, status.Errorf(status.Unavailable, "changing one label requires cluster version 5; finish upgrading every node")
-	}
 	c.query.Set("key", change.Key) // The idempotency fingerprint covers the query, and not the path.
 	return s.backend.Update(c.trackReplay(), c.addAuditRecord(c.Target), model.RepoSettings{Label: &change}, c.getIdempotency())
 }

@@ -10,14 +10,11 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// parseLandingMode converts the field landing. An owner of cluster version 4 would ignore it.
-func (s *Server) parseLandingMode(text string) (model.LandingMode, error) {
+// parseLandingMode converts the field landing.
+func parseLandingMode(text string) (model.LandingMode, error) {
 	mode, isKnown := map[string]model.LandingMode{api.LandingMerge: model.LandingMerge, api.LandingRebase: model.LandingRebase}[text]
-	switch {
-	case !isKnown:
+	if !isKnown {
 		return mode, status.Errorf(status.Invalid, "landing is %.40q: expected merge or rebase", text)
-	case s.config.Directory.GetClusterVersion() < model.ClusterVersion5:
-		return mode, status.Errorf(status.Unavailable, "landing requires cluster version 5; finish upgrading every node")
 	}
 	return mode, nil
 }

@@ -52,38 +52,19 @@ func (s *Server) serveLFS(writer http.ResponseWriter, request *http.Request, nam
 		if err := c.Admit(c.ctx, gitservice.Load{}); err != nil {
 			return err
 		}
-		if err := s.requireLFSVersion("Git LFS"); err != nil {
-			return err
-		}
 		return handler(c)
 	})
 }
 
-// requireLFSVersion fails while an owner may run a release that would ignore feature.
-func (s *Server) requireLFSVersion(feature string) error {
-	if s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		return status.Errorf(status.Unavailable, "%s requires cluster version 5; finish upgrading every node", feature)
-	}
-	return nil
-}
-
-// checkLFSParameter refuses the parameter lfs of a content request while an owner could ignore it.
-func (s *Server) checkLFSParameter(c *call) error {
-	if followsPointers, err := c.parseFlag("lfs"); !followsPointers {
-		return err
-	}
-	return s.requireLFSVersion("lfs")
-}
-
 // parseLFSMode converts the field require_lfs_objects, which is nil if it was omitted.
-func (s *Server) parseLFSMode(isRequired *bool) (model.LFSMode, error) {
+func parseLFSMode(isRequired *bool) model.LFSMode {
 	if isRequired == nil {
-		return model.LFSUnset, nil
+		return model.LFSUnset
 	}
 	if *isRequired {
-		return model.LFSRequired, s.requireLFSVersion("require_lfs_objects")
+		return model.LFSRequired
 	}
-	return model.LFSOptional, s.requireLFSVersion("require_lfs_objects")
+	return model.LFSOptional
 }
 
 // getLFSStatusCode gives 429 to every failure that a repetition can overcome, because git-lfs does not repeat
@@ -111,4 +92,12 @@ func writeLFSFailure(writer http.ResponseWriter, statusCode int, failure api.LFS
 	writer.Header().Set("Content-Type", api.LFSMediaType)
 	writer.WriteHeader(statusCode)
 	_ = json.NewEncoder(writer).Encode(failure) // The client is gone if this fails.
+}
+
+// requireLFSVersion fails while an owner may run a release that would ignore feature.
+func (s *Server) requireLFSVersion(feature string) error {
+	if s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
+		return status.Errorf(status.Unavailable, "%s requires cluster version 5; finish upgrading every node", feature)
+	}
+	return nil
 }

@@ -36,9 +36,6 @@ func (s *Server) streamNamespaceEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	if filter != (model.FeedFilter{}) && s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		return status.Errorf(status.Unavailable, "the parameters partition and types require cluster version 5; finish upgrading every node")
-	}
 	request := &shardapi.FeedCall{Namespace: c.Subject, Token: c.Claims.ID, TokenFamily: c.Claims.Family, Filter: filter}
 	if err := parseFeedCursor(request, c.getEventCursor()); err != nil {
 		return err

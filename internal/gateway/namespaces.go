@@ -151,7 +151,7 @@ type deletionPlan struct {
 
 func (s *Server) planFirstDeletion(c *call, isForced bool) (deletionPlan, error) {
 	plan, err := s.planDeletion(c, isForced)
-	if err != nil || !plan.HasMore || s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
+	if err != nil || !plan.HasMore {
 		return plan, err
 	}
 	usage, err := s.backend.GetUsage(c.ctx, &shardapi.UsageCall{Namespace: c.Subject, Token: c.Claims.ID, TokenFamily: c.Claims.Family, ListsPositions: true})

@@ -9,7 +9,6 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
@@ -32,9 +31,6 @@ func (s *Server) searchObjects(c *call) error {
 	afterName, isKnownVersion := strings.CutPrefix(cursor, api.CursorPrefix)
 	if cursor != "" && (!isKnownVersion || api.ValidateName(afterName) != nil || !strings.HasPrefix(afterName, prefix)) {
 		return status.Errorf(status.Invalid, "cursor %.220q is not a next_cursor of this endpoint", cursor)
-	}
-	if s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		return status.Errorf(status.Unavailable, "the object search requires cluster version 5; finish upgrading every node")
 	}
 	listed, err := s.backend.List(c.ctx, shardapi.ListRequest{
 		Token: c.Claims.ID, TokenFamily: c.Claims.Family, Prefix: prefix, AfterName: afterName, Limit: limit + 1, IncludesRestorable: true,

@@ -34,9 +34,6 @@ func (s *Server) prewarmClones(c *call) error {
 	if len(input.Commits) == 0 || len(input.Commits) > api.MaxPrewarmedCommits {
 		return status.Errorf(status.Invalid, "commits has %d elements: expected 1 to %d", len(input.Commits), api.MaxPrewarmedCommits)
 	}
-	if s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		return status.Errorf(status.Unavailable, "prewarm requires cluster version 5; finish upgrading every node")
-	}
 	// The result is in the order of the history, so each derivation has the previous one as its neighbor.
 	commits, err := readContent[[]string](s, c, c.Target, "/known-commits", input.Commits)
 	if err != nil {
@@ -95,7 +92,7 @@ func (s *Server) deriveClone(ctx context.Context, target shardapi.Target, commit
 // may never make such a clone, so a node runs one at a time and skips the forks that it creates meanwhile.
 func (s *Server) startForkPrewarm(fork *model.Repository) {
 	root := fork.State.Lineage.Root
-	if root == nil || s.config.Directory.GetClusterVersion() < model.ClusterVersion5 || !s.isPrewarmingFork.CompareAndSwap(false, true) {
+	if root == nil || !s.isPrewarmingFork.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {

@@ -51,15 +51,13 @@ func (s *Server) updateRepository(c *call) error {
 	}
 	settings := model.RepoSettings{TTLSeconds: input.TTLSeconds, DefaultBranch: input.DefaultBranch, ReadOnly: input.ReadOnly, DenyForcePush: input.DenyForcePush, MaxBytes: input.MaxBytes}
 	if input.Landing != nil {
-		mode, err := s.parseLandingMode(*input.Landing)
+		mode, err := parseLandingMode(*input.Landing)
 		if err != nil {
 			return err
 		}
 		settings.Landing = &mode
 	}
-	if mode, err := s.parseLFSMode(input.RequireLFSObjects); err != nil {
-		return err
-	} else if mode != model.LFSUnset {
+	if mode := parseLFSMode(input.RequireLFSObjects); mode != model.LFSUnset {
 		settings.LFSMode = &mode
 	}
 	if input.Labels != nil {

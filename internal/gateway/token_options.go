@@ -42,14 +42,6 @@ func (s *Server) checkTokenOptions(c *call, scope auth.Scope, options *tokenOpti
 	if err == nil && options.maxForks != nil {
 		err = c.Claims.CheckMaxForks(*options.maxForks)
 	}
-	err = cmp.Or(err,
-		s.requireVersion5("push_refs", options.pushRefs != nil),
-		s.requireVersion5("push_repos", len(options.pushRepos) > 0),
-		s.requireVersion5("read_namespaces", len(options.readNamespaces) > 0),
-		s.requireVersion5("max_forks", options.maxForks != nil),
-		s.requireVersion5("a monitor token", scope == auth.MonitorScope),
-		s.requireVersion5("a namespace token from a namespace token", scope == auth.NamespaceScope && c.Claims.Scope == scope),
-	)
 	if err == nil {
 		options.pushRefs, err = c.Claims.DerivePushRefs(options.pushRefs)
 	}
@@ -82,14 +74,6 @@ func (c *call) checkGrants(field string, names []string, maxCount int, validateN
 		if err := cmp.Or(markInvalid(validateName(name)), c.Claims.Authorize(permission, name)); err != nil {
 			return status.Errorf(status.GetCode(err), "%s: %v", field, err)
 		}
-	}
-	return nil
-}
-
-// requireVersion5 refuses a feature that is requested while a node of the previous release may still run.
-func (s *Server) requireVersion5(feature string, isRequested bool) error {
-	if isRequested && s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		return status.Errorf(status.Unavailable, "%s requires cluster version 5; finish upgrading every node", feature)
 	}
 	return nil
 }

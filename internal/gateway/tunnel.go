@@ -17,10 +17,6 @@ const announcedPeerCount = 3
 
 // serveTunnel serves the connection of a `gitfleet proxy` until it ends.
 func (s *Server) serveTunnel(writer http.ResponseWriter, request *http.Request) {
-	if version := s.config.Directory.GetClusterVersion(); version < model.ClusterVersion5 {
-		writeJSONError(writer, status.Errorf(status.Unavailable, "the cluster version is %d: a proxy needs %d", version, model.ClusterVersion5))
-		return
-	}
 	if request.Header.Get("Upgrade") != tunnel.Protocol {
 		writeJSONError(writer, status.Errorf(status.Invalid, "the header 'Upgrade: %s' is missing: a load balancer must pass it on", tunnel.Protocol))
 		return

@@ -14,10 +14,7 @@ import (
 	"gitfleet/internal/support/wait"
 )
 
-const (
-	migrationRetryInterval = time.Minute
-	versionPollInterval    = time.Second
-)
+const migrationRetryInterval = time.Minute
 
 // migration brings a data directory of an earlier release up to date. A crash can interrupt it at
 // any point, after which the next start runs it again.
@@ -65,15 +62,7 @@ func (n *node) startBackgroundMigrations() error {
 	return nil
 }
 
-// verifyExtentFiles waits for cluster version 5, because the previous release cannot read a verified file.
-func (n *node) verifyExtentFiles(ctx context.Context) error {
-	for n.versionGate.GetClusterVersion() < model.ClusterVersion5 {
-		if !wait.Sleep(ctx, versionPollInterval) {
-			return ctx.Err()
-		}
-	}
-	return n.replicas.VerifyExtentFiles(ctx)
-}
+func (n *node) verifyExtentFiles(ctx context.Context) error { return n.replicas.VerifyExtentFiles(ctx) }
 
 // raiseToMinVersion also initializes an empty directory. It converts nothing, because this release
 // reads the formats of every earlier one.

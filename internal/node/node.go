@@ -252,7 +252,6 @@ func (n *node) startReplication() (err error) {
 	n.host, err = multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(n.config.DataDirectory, "log"), Network: n.network, CheckpointBytes: n.config.CheckpointBytes,
 		OpenStateMachine: openStateMachine, GetReplicas: n.directory.GetReplicas, OnLiveness: receiver.RecordLiveness,
-		HasOldPeers: func() bool { return n.directory.GetClusterVersion() < model.ClusterVersion5 },
 	})
 	if err != nil {
 		return err

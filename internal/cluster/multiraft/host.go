@@ -61,8 +61,6 @@ type Config struct {
 	// MinResignationTimeout extends the time after which a leader with a silent quorum or a stalled log steps down.
 	// Nodes use 0. Tests set it so that a starved goroutine or a slow disk does not end a term.
 	MinResignationTimeout time.Duration
-	// HasOldPeers, if not nil, reports whether the cluster version is below 5. It must not block.
-	HasOldPeers func() bool
 }
 
 // Host runs the Raft groups of one node. It is safe for concurrent use.
@@ -121,8 +119,8 @@ func Open(config Config) (*Host, error) {
 	h.node = core.NewNode(core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,
 		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes, BusyEntryCount: busyEntryCount,
-		HasOldPeers: config.HasOldPeers, MinResignationTicks: uint64(config.MinResignationTimeout / core.TickInterval),
-		LaneCount: maxLaneCount, RunLanes: runLanes})
+		MinResignationTicks: uint64(config.MinResignationTimeout / core.TickInterval),
+		LaneCount:           maxLaneCount, RunLanes: runLanes})
 	h.executor.prepare, h.executor.flush = h.prepareTask, h.flushNode
 	h.applicationPool = idlepool.New((*application).runTasks)
 	h.ctx, h.cancel = context.WithCancel(context.Background())

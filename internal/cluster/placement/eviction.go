@@ -41,7 +41,7 @@ func (s *Service) IsEvicted() bool {
 // shouldEvict decides plan.Node.Evicted for a node that has reported. changed has the records that this update changes so far.
 // One node is evicted at a time, and none whose shards lack two other usable copies, so a shared fault costs no majority.
 func shouldEvict(current *plan.Map, changed []plan.Node, node *plan.Node, reports map[model.NodeID]*report) bool {
-	if !reports[node.ID].IsDamaged || current.ClusterVersion < model.ClusterVersion5 {
+	if !reports[node.ID].IsDamaged {
 		return false
 	}
 	isUsable := func(id model.NodeID) bool {

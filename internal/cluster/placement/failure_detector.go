@@ -75,7 +75,7 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 		}
 		if hasReported {
 			node.Space, node.Evicted = received.Space, shouldEvict(current, changed, &previous, reports)
-			node.Damaged = received.IsDamaged && current.ClusterVersion >= model.ClusterVersion5
+			node.Damaged = received.IsDamaged
 		}
 		vote := votes[node.ID]
 		if hasReported && received.IsFaulty {

@@ -2,14 +2,21 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
 	"gitfleet/internal/support/wait"
 )
+
+// omitSystemShard removes the growth to five voters, which does not wait for the end of a wave.
+func omitSystemShard(shards []plan.Shard) []plan.Shard {
+	return slices.DeleteFunc(shards, func(shard plan.Shard) bool { return shard.ID == model.SystemShard })
+}
 
 func TestJoinWave_postponesBalancingButNotRepair(t *testing.T) {
 	var nodes []plan.Node
@@ -22,12 +29,12 @@ func TestJoinWave_postponesBalancingButNotRepair(t *testing.T) {
 	require.False(t, isJoinWaveRunning(plan.NewMap("test", nodes[:3], 64), now, now), "no node is empty")
 	require.True(t, isJoinWaveRunning(current, now, now.Add(9*joinPausePerNode)))
 	require.False(t, isJoinWaveRunning(current, now, now.Add(10*joinPausePerNode)))
-	require.Empty(t, plan.PlanUrgentMoves(current, 8, nil))
-	require.NotEmpty(t, plan.PlanMoves(current, 8, nil))
+	require.Empty(t, omitSystemShard(plan.PlanUrgentMoves(current, 8, nil)))
+	require.NotEmpty(t, omitSystemShard(plan.PlanMoves(current, 8, nil)))
 
 	nodes[0].Liveness = plan.Dead
 	current = current.Apply(current.NewUpdate(nodes[:1], nil))
-	require.NotEmpty(t, plan.PlanUrgentMoves(current, 8, nil))
+	require.NotEmpty(t, omitSystemShard(plan.PlanUrgentMoves(current, 8, nil)))
 }
 
 func TestFoldReports_newLeaderPostponesBalancingForTheNodesThatJoinedEarlier(t *testing.T) {
@@ -42,10 +49,10 @@ func TestFoldReports_newLeaderPostponesBalancingForTheNodesThatJoinedEarlier(t *
 	require.NoError(t, err)
 	update, err := service.planMoves(current, 2)
 	require.NoError(t, err)
-	require.Nil(t, update)
+	require.Empty(t, omitSystemShard(update.Shards))
 
 	service.leader.lastJoinTime = time.Now().Add(-maxJoinPause)
 	update, err = service.planMoves(current, 2)
 	require.NoError(t, err)
-	require.NotEmpty(t, update.Shards)
+	require.NotEmpty(t, omitSystemShard(update.Shards))
 }

@@ -13,9 +13,6 @@ import (
 // SetMaintenance moves the leaderships off the named node, and defers the replacement of its replicas for duration.
 // A duration of 0 ends that, and also the deferral for a lost zone.
 func (s *Service) SetMaintenance(ctx context.Context, name string, duration time.Duration) error {
-	if version := s.Directory.GetClusterVersion(); version < model.ClusterVersion5 {
-		return status.Errorf(status.Conflict, "maintenance requires cluster version %d, but the cluster is at version %d; upgrade every node", model.ClusterVersion5, version)
-	}
 	return retryDuringElection(ctx, func(ctx context.Context) error {
 		_, err := callLeader(ctx, s, model.SystemShard, setMaintenanceMethod, &maintenanceRequest{name, duration})
 		return err
@@ -70,8 +67,7 @@ func isZoneLost(nodes []plan.Node, zone string) bool {
 // cluster's time ends every deferral, so a wrong clock may cause an early repair, but never a late one.
 func (d *failureDetector) updateDeferral(current *plan.Map, node *plan.Node, previous plan.Liveness, now time.Time) {
 	isTimeKnown, clusterTime := !d.clusterTimeAtStart.IsZero(), d.clusterTimeAtStart.Add(now.Sub(d.startedAt))
-	if node.Liveness == plan.Dead && previous != plan.Dead && !node.InMaintenance && current.ClusterVersion >= model.ClusterVersion5 &&
-		isZoneLost(current.Nodes, node.Zone) {
+	if node.Liveness == plan.Dead && previous != plan.Dead && !node.InMaintenance && isZoneLost(current.Nodes, node.Zone) {
 		node.DeferralEnd = clusterTime.Add(d.zoneGracePeriod - d.gracePeriod).UnixMilli()
 	}
 	hasEnded := now.Sub(d.startedAt) >= d.gracePeriod

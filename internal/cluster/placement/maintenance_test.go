@@ -57,9 +57,6 @@ func TestFailureDetector_defersTheRepairOfALostZoneOnly(t *testing.T) {
 	m := createZonedMap("a", 3)
 	m.Nodes[0].Liveness = plan.Dead
 	require.True(t, failFirstNodes(createZoneDetector(testClusterTime), m, 2).Nodes[1].IsLost(), "an earlier failure")
-	m = createZonedMap("a", 3)
-	m.ClusterVersion = model.ClusterVersion4
-	require.True(t, failFirstNodes(createZoneDetector(testClusterTime), m, 3).Nodes[1].IsLost(), "cluster version 4")
 }
 
 func TestFailureDetector_zoneDeferralOutlastsLeaderAndPartialReturn(t *testing.T) {

@@ -102,16 +102,11 @@ func (s *Service) listSurvivors(surveyed *survey) (survivors []model.NodeID) {
 
 // checkSurvivors returns status.Conflict unless every survivor has answered and can store a record.
 func (s *Service) checkSurvivors(surveyed *survey) error {
-	var silent, outdated []model.NodeID
+	var silent []model.NodeID
 	for _, node := range s.listSurvivors(surveyed) {
 		if !surveyed.responded[node] {
 			silent = append(silent, node)
-		} else if surveyed.supportedVersions[node] < model.ClusterVersion5 {
-			outdated = append(outdated, node)
 		}
-	}
-	if len(outdated) > 0 {
-		return status.Errorf(status.Conflict, "the release on %s cannot ban a disk; upgrade every running node, and repeat the command", s.describeNodes(outdated))
 	}
 	if len(silent) > 0 {
 		return status.Errorf(status.Conflict, "%s did not answer, and no shard reopens before every node that is not lost knows of it. "+

@@ -55,10 +55,6 @@ func (s *Service) storeRecoveries(records recoveryRecords) error {
 	if len(records) == 0 {
 		return nil
 	}
-	// An earlier release would ignore the records, so it must not open this directory again.
-	if err := s.Directory.RaiseClusterVersion(model.ClusterVersion5); err != nil {
-		return err
-	}
 	s.recoveryMutex.Lock()
 	defer s.recoveryMutex.Unlock()
 	for _, record := range s.Directory.addRecoveries(records) {

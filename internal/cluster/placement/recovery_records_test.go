@@ -36,20 +36,19 @@ func TestService_CheckSurvivors_awaitsEveryMemberThatIsNotNamed(t *testing.T) {
 	m.Nodes[0].Removed = true
 	s := &Service{Config: Config{Directory: openTestDirectory(t, t.TempDir(), m.Nodes[3].ID)}}
 	s.Directory.setMap(m)
-	check := func(version model.ClusterVersion, lost ...model.NodeID) error {
-		described := &description{CallerInfo: callerInfo{ClusterID: m.ClusterID, SupportedVersion: version}}
+	check := func(lost ...model.NodeID) error {
+		described := &description{CallerInfo: callerInfo{ClusterID: m.ClusterID}}
 		answers := []nodeAnswer{{Node: m.Nodes[1].ID, IsStopped: true}, {Node: m.Nodes[2].ID}, {Node: m.Nodes[3].ID, Description: described}}
 		return s.checkSurvivors(&survey{observation: newObservation(m, answers), view: s.getMap(), lossCommand: &lossCommand{lost: lost}})
 	}
-	require.ErrorContains(t, check(model.ClusterVersion5, m.Nodes[1].ID), "node "+m.Nodes[2].Name+" did not answer")
-	require.ErrorContains(t, check(model.ClusterVersion5, m.Nodes[2].ID), "node "+m.Nodes[1].Name+" did not answer")
-	require.ErrorContains(t, check(model.ClusterVersion4, m.Nodes[1].ID, m.Nodes[2].ID), "upgrade every running node")
-	require.NoError(t, check(model.ClusterVersion5, m.Nodes[1].ID, m.Nodes[2].ID))
+	require.ErrorContains(t, check(m.Nodes[1].ID), "node "+m.Nodes[2].Name+" did not answer")
+	require.ErrorContains(t, check(m.Nodes[2].ID), "node "+m.Nodes[1].Name+" did not answer")
+	require.NoError(t, check(m.Nodes[1].ID, m.Nodes[2].ID))
 
 	s.Directory.addRecoveries(recoveryRecords{{ID: "earlier", Lost: []plan.Identity{m.Nodes[1].Identity}}})
-	require.NoError(t, check(model.ClusterVersion5, m.Nodes[2].ID))
+	require.NoError(t, check(m.Nodes[2].ID))
 	m.Nodes[1].StartedAt++ // It has rejoined on an empty disk.
-	require.Error(t, check(model.ClusterVersion5, m.Nodes[2].ID))
+	require.Error(t, check(m.Nodes[2].ID))
 }
 
 func TestService_CheckSurvivorCount_refusesAMapThatLacksASurvivor(t *testing.T) {

@@ -97,9 +97,9 @@ func (s *Service) ForceRemoveNode(ctx context.Context, name string) error {
 func (s *Service) resumeShardsWithout(ctx context.Context, surveyed *survey, name string) ([]model.ShardID, error) {
 	node, survivorErr := model.NewNodeID(name), s.checkSurvivors(surveyed)
 	// The ban does not wait for every node, so that concurrent removals do not wait for each other's. But a node that is
-	// cut off must ban no other, and at cluster version 4 a silent node may run a release that cannot store a ban.
+	// cut off must ban no other.
 	hasMajority := 2*len(surveyed.responded) > len(s.listSurvivors(surveyed))
-	if survivorErr == nil || hasMajority && s.Directory.GetClusterVersion() >= model.ClusterVersion5 {
+	if survivorErr == nil || hasMajority {
 		if err := s.banDisks(ctx, surveyed, slices.Collect(maps.Keys(surveyed.responded))); err != nil {
 			return nil, err
 		}

@@ -24,12 +24,7 @@ func (s *Service) newCapacityMonitor() *capacity.Monitor {
 	return capacity.NewMonitor(capacity.Config{
 		Network: s.Network, TakeRequestCounts: s.Host.TakeRequestCounts, ReleaseLeaderships: s.releaseLeaderships,
 		IsRefusing: func() bool { return limiter.Get().IsOverloaded() },
-		ListPeers: func() []model.NodeID {
-			if s.Directory.GetClusterVersion() < model.ClusterVersion5 {
-				return nil // An older leader would return each shard at once.
-			}
-			return s.Directory.ListPeers()
-		},
+		ListPeers:  s.Directory.ListPeers,
 	})
 }
 

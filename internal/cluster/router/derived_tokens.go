@@ -17,7 +17,7 @@ const derivedRevocationConcurrency = 64
 // so it completes a revocation that was interrupted.
 func (r *Router) RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, isCaller bool, audit *model.AuditRecord) error {
 	// One entry in each shard suffices, unless a refusal by any of them must keep the family valid in all.
-	if token.Shard() == model.SystemShard && !isCaller && r.directory.GetClusterVersion() >= model.ClusterVersion5 {
+	if token.Shard() == model.SystemShard && !isCaller {
 		return r.sendRevocation(ctx, &shardapi.RevokeCall{Token: token, ExpiresAt: expiresAt, IncludesFamily: true, Audit: audit})
 	}
 	if err := r.sendRevocation(ctx, &shardapi.RevokeCall{Token: token, ExpiresAt: expiresAt, FailsIfKept: isCaller, Audit: audit}); err != nil {

@@ -28,7 +28,6 @@ var refRunLoads singleflight.Group
 // advertiseWithRuns returns a response of send in which every ref run has its Data. The first
 // response only names the large runs. If one is not cached, a second response replaces it.
 func advertiseWithRuns(call shardapi.AdvertiseCall, send func(shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error)) (*shardapi.AdvertiseResponse, error) {
-	call.AcceptsRuns = true
 	response, err := send(call)
 	if err != nil || !response.Advertisement.Refs.Omitted {
 		return response, err

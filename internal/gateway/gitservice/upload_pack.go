@@ -30,7 +30,7 @@ func (c *Call) UploadPack(ctx context.Context, client FetchClient, input Input, 
 	if err == nil {
 		unsent, err = readInTurn(ctx, c, false, client.IsGit, func(target shardapi.Target) (*actorapi.FetchResponse, error) {
 			return e.answerFetch(ctx, shardapi.FetchCall{
-				Target: target, ProtocolV2: client.ProtocolVersion == 2, Body: body, DefersLongList: true, IsFromGit: client.IsGit,
+				Target: target, ProtocolV2: client.ProtocolVersion == 2, Body: body, IsFromGit: client.IsGit,
 			})
 		})
 	}

@@ -4,7 +4,6 @@ import (
 	"strconv"
 	"strings"
 
-	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
@@ -16,9 +15,6 @@ import (
 //	                        Git 2.29 or later           Other clients
 //	The push has a stamp    lacks report-status-v2      has agent
 //	Its tag is offered      has agent                   no tag
-//
-// At cluster version 4 nothing is redirected, and the code of release 06eae7c applies: `agent` marks a push of git
-// that needs no stamp, and `object-format` is the tag. No such push reads as stamped at version 5.
 
 // echoesTag reports whether userAgent names git 2.29 or later.
 func echoesTag(userAgent string) bool {
@@ -33,15 +29,13 @@ func echoesTag(userAgent string) bool {
 	return major > 2 || major == 2 && minor >= 29
 }
 
-// encodeEcho sets the options that describe advertisement, which answers r.
-func (r *Request) encodeEcho(advertisement *shardapi.Advertisement, options *protocol.ReceivePackOptions) {
+// encodeEcho sets the options that describe the stamp of r.
+func (r *Request) encodeEcho(options *protocol.ReceivePackOptions) {
 	switch isStamped := !r.stamp.IsZero(); {
 	case !echoesTag(r.userAgent):
 		options.NamesAgent = isStamped
 	case isStamped:
 		options.OmitsStatusV2, options.NamesAgent = true, r.stamp.GetTag() == model.TagOffered
-	default:
-		options.NamesAgent, options.OmitsFormat = advertisement.AllowsMarker, advertisement.Tag == model.TagOmitted
 	}
 }
 
@@ -70,15 +64,5 @@ func (r *Request) decodeEcho(commands *protocol.PushRequest, push *shardapi.Push
 	}
 	if !push.IgnoresRedirect && r.AcceptsPushResult || !r.connectionStamp.MatchesTag(push.Tag) {
 		push.ConnectionStamp, push.MayBeResent = model.PushStamp{}, true
-	}
-}
-
-// decodeVersion4Echo is decodeEcho for cluster version 4.
-func (r *Request) decodeVersion4Echo(commands *protocol.PushRequest, push *shardapi.PushRequest) {
-	if !echoesTag(r.userAgent) {
-		return
-	}
-	if push.HasMarker = commands.NamesAgent; commands.Format == object.SHA1 {
-		push.Tag = decodeTag(commands.NamesFormat)
 	}
 }

@@ -43,7 +43,7 @@ func (r *Request) serveProxied(ctx context.Context, call *gitservice.Call, respo
 	case r.Operation == Push:
 		var delivery gitservice.Delivery = sentOnce{}
 		if head.MayBeResent {
-			delivery, r.directory = r, call.Directory
+			delivery = r
 		}
 		if head.ResolvesAttempt {
 			return true, r.resolvePush(ctx, call, delivery, response)

@@ -74,8 +74,6 @@ type Request struct {
 	isForwarded bool
 	// stamp is that of the path, if it has one.
 	stamp model.PushStamp
-	// directory is set for a push.
-	directory model.Directory
 	// These are set by ClassifyPush.
 	mayBeResent, isConnectionStamped bool
 	connectionStamp                  model.PushStamp

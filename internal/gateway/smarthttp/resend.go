@@ -67,12 +67,6 @@ func (r *Request) redirectToStamp(stamp model.PushStamp, response *Response) {
 	response.Send(Header{StatusCode: http.StatusFound, ContentType: "text/plain", Fields: []Field{{"Location", location}}}, nil)
 }
 
-// isBesideRelease06eae7c reports whether nodes of that release may serve a part of a push. They know no stamps,
-// and expect an advertisement to end its connection.
-func isBesideRelease06eae7c(directory model.Directory) bool {
-	return directory.GetClusterVersion() < model.ClusterVersion5
-}
-
 // ClassifyPush must precede Serve. It decides whether r may be a later transmission of a push.
 func (r *Request) ClassifyPush() {
 	if r.Operation != Push || r.authorization == "" || r.isSentOnce() {
@@ -91,11 +85,7 @@ func (r *Request) MayBeResent() bool { return r.mayBeResent }
 func (r *Request) IdentifyPush(commands *protocol.PushRequest, push *shardapi.PushRequest) {
 	push.Stamp, push.ConnectionStamp, push.MayBeResent = r.stamp, r.connectionStamp, r.mayBeResent
 	push.IsBare = !r.mayBeResent && r.connectionStamp.IsZero()
-	if isBesideRelease06eae7c(r.directory) {
-		r.decodeVersion4Echo(commands, push)
-	} else {
-		r.decodeEcho(commands, push)
-	}
+	r.decodeEcho(commands, push)
 	// Git reads the options of its landings even if encodeEcho has omitted their capability.
 	commands.ReportsOptions = commands.ReportsOptions || r.hasOmittedStatusV2(commands)
 }

@@ -46,9 +46,7 @@ type Response struct {
 	http.ResponseWriter
 	slot        *limiter.Slot
 	contentType string
-	// closesConnection is set if even a response that does not end its command closes the connection.
-	closesConnection bool
-	hasBegun         bool
+	hasBegun    bool
 	// stages is nil unless the response reports the time since start.
 	stages *timeline.Timeline
 	start  time.Time
@@ -66,7 +64,7 @@ func NewResponse(writer http.ResponseWriter) Response {
 
 // Begin closes the connection after the last response of a command, because closing first saves packets.
 func (r *Response) Begin(size int64, endsCommand bool) {
-	r.writeHead(Header{ContentType: r.contentType, ContentLength: size, CloseConnection: endsCommand || r.closesConnection})
+	r.writeHead(Header{ContentType: r.contentType, ContentLength: size, CloseConnection: endsCommand})
 }
 
 // Send sends a complete response.

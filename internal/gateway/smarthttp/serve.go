@@ -81,7 +81,6 @@ func (r *Request) Serve(ctx context.Context, service *gitservice.Service, call *
 	case Fetch:
 		return call.UploadPack(ctx, gitservice.FetchClient{ProtocolVersion: r.getProtocolVersion(), IsGit: usesLibcurl(r.userAgent)}, r.Input, response)
 	case Push:
-		r.directory = service.Directory
 		return call.ReceivePack(ctx, r, r.Input, response)
 	}
 	return status.Errorf(status.Invalid, "only the smart HTTP protocol is served: service must be %s or %s",
@@ -90,7 +89,6 @@ func (r *Request) Serve(ctx context.Context, service *gitservice.Service, call *
 
 // advertisePush redirects a client that could repeat a push to a URL with a stamp.
 func (r *Request) advertisePush(ctx context.Context, call *gitservice.Call, response *Response) error {
-	closesConnection := isBesideRelease06eae7c(call.Directory)
 	advertisement, err := call.ReadPushAdvertisement(ctx, &shardapi.PushClient{IsForwarded: r.isForwarded, IsStamped: !r.stamp.IsZero() || r.isSentOnce(), EchoesTag: echoesTag(r.userAgent)})
 	if err != nil {
 		return err
@@ -102,8 +100,7 @@ func (r *Request) advertisePush(ctx context.Context, call *gitservice.Call, resp
 	r.Connection.setAdvertisement(r, cmp.Or(r.stamp, advertisement.Stamp))
 	options := protocol.ReceivePackOptions{NumbersHaves: strings.HasPrefix(r.userAgent, "git/dulwich/")}
 	options.OffersSHA256 = advertisement.AdoptsFormat && acceptsFormatList(r.userAgent)
-	r.encodeEcho(advertisement, &options)
-	response.closesConnection = closesConnection
+	r.encodeEcho(&options)
 	return call.AdvertisePush(ctx, advertisement, options, response)
 }
 

@@ -39,7 +39,6 @@ type advertisementEncoder struct {
 	// peelsTags adds the target of each annotated tag.
 	peelsTags    bool
 	numbersHaves bool
-	omitsFormat  bool
 	// fetchedRefs is nil for a push, whose advertisement has no aliases.
 	fetchedRefs Refs
 }
@@ -61,9 +60,8 @@ func (e *advertisementEncoder) appendLine(id object.ID, name, suffix string) {
 	buffer = append(append(buffer, name...), suffix...)
 	if e.capabilities != "" {
 		buffer = append(buffer, 0)
-		if !e.omitsFormat { // libgit2 1.9 fails if object-format is the last capability.
-			buffer = append(append(append(buffer, "object-format="...), e.format.String()...), ' ')
-		}
+		// libgit2 1.9 fails if object-format is the last capability.
+		buffer = append(append(append(buffer, "object-format="...), e.format.String()...), ' ')
 		buffer = append(buffer, e.capabilities...)
 		if e.headTarget != "" {
 			buffer = append(append(buffer, " symref=HEAD:"...), e.headTarget...)
@@ -134,8 +132,8 @@ type ReceivePackOptions struct {
 	NumbersHaves bool
 	// OffersSHA256 lists that format after SHA-1. Git then pushes in the format of its own repository.
 	OffersSHA256 bool
-	// OmitsFormat omits `object-format`, which requires SHA-1. OmitsStatusV2 omits ReportStatusV2.
-	OmitsFormat, OmitsStatusV2 bool
+	// OmitsStatusV2 omits ReportStatusV2.
+	OmitsStatusV2 bool
 }
 
 // AppendReceivePackAdvertisement appends the response body of
@@ -161,6 +159,6 @@ func newReceivePackEncoder(buffer []byte, format object.Format, lineCount int, o
 	}
 	return advertisementEncoder{
 		buffer: appendServiceHeader(buffer, ReceivePackService, lineCount), format: format, capabilities: capabilities,
-		numbersHaves: options.NumbersHaves, omitsFormat: options.OmitsFormat,
+		numbersHaves: options.NumbersHaves,
 	}
 }

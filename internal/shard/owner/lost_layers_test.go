@@ -3,7 +3,6 @@ package owner
 import (
 	"context"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,20 +64,14 @@ func TestCommitPush_refusesAnUnmarkedForkOfADroppedVersion(t *testing.T) {
 	dropped := model.LayerID{Repo: retained.Repo, Seq: 2, EffectID: 2}
 	require.Empty(t, pushToNewFork(dropped))
 
-	// No shard is asked to mark its forks. The previous release tells no other node of a recovery either.
-	c.isAtMinVersion.Store(true)
+	// No shard is asked to mark its forks.
 	requireCommand(t, ancestors, catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: 100, Phase: catalog.Recovered}})
-	require.Equal(t, status.Conflict, pushToNewFork(dropped))
-	require.Empty(t, pushToNewFork(retained))
-
-	c.isAtMinVersion.Store(false)
 	c.shardEpoch.Add(1)
 	require.Equal(t, status.Conflict, pushToNewFork(dropped))
 	require.Empty(t, pushToNewFork(retained))
 
 	// The layer has been checked in this epoch, so a push needs no leader of its shard until the next one.
 	ancestorNode.network.SetFault("the node is faulty")
-	time.Sleep(recovery.EpochLeaseDuration) // Cluster version 4 would have to ask that leader again.
 	require.Empty(t, pushToNewFork(retained))
 	c.shardEpoch.Add(1)
 	require.Equal(t, status.Unavailable, pushToNewFork(retained))

@@ -109,13 +109,9 @@ func (s *State) listLandingRecords(push *Push, result *model.PushResult) []Recor
 		return []Record{{Key: overflowKey, FirstSeq: s.Seq}, NewRedirectRecord()}
 	}
 	landing := Record{Key: push.computeLandingKey(push.Stamp), FirstSeq: s.Seq, IsRejected: len(ListRejected(push.Updates, result)) == len(push.Updates)}
-	records, branchSeq := []Record{landing}, s.Seq
-	if s.IsBesideOldOwners { // They ignore the stamp, and record only some landings.
-		landing.Key, branchSeq = push.ComputeUpdatesKey(), 0
-		records = append(records, landing)
-	}
+	records := []Record{landing}
 	for _, key := range branchKeys {
-		records = append(records, Record{Key: key, FirstSeq: branchSeq})
+		records = append(records, Record{Key: key, FirstSeq: s.Seq})
 	}
 	return records
 }

@@ -70,8 +70,6 @@ type State struct {
 	IsNameReused bool
 	// IsAtRecordLimit is set if Token may add no record with a new key of a push or ref.
 	IsAtRecordLimit bool
-	// IsBesideOldOwners is set while an owner of release 06eae7c may decide the next push.
-	IsBesideOldOwners bool
 	// Records has those of ListKeys for a push, and those below IdentityKeyStart for NeedsStamp.
 	Records  map[uint64]Record
 	TagState TagState

@@ -63,9 +63,7 @@ type UploadResponse struct {
 
 // AdvertiseCall holds the arguments of Backend.Advertise.
 type AdvertiseCall struct {
-	// AcceptsRuns is always set, and read only by release 06eae7c, which otherwise sends a long list whole.
 	// NeedsRunData and KnownRuns are those of actorapi.ListRefsRequest.
-	AcceptsRuns  bool               `msg:"ar,omitempty"`
 	NeedsRunData bool               `msg:"nr,omitempty"`
 	KnownRuns    []model.RefRunHash `msg:"kr,omitempty"`
 
@@ -103,9 +101,7 @@ type FetchCall struct {
 	IsFromGit bool `msg:"g,omitempty"`
 	// IsPrewarm is set if the caller sends no pack. The response then has no plan.
 	IsPrewarm bool `msg:"p,omitempty"`
-	// DefersLongList is like AdvertiseCall.AcceptsRuns.
 	// OmitsPack and ResumedVersion are those of actorapi.FetchRequest.
-	DefersLongList bool                   `msg:"dl,omitempty"`
 	OmitsPack      bool                   `msg:",omitempty"`
 	ResumedVersion *actorapi.FetchVersion `msg:"rv,omitempty"`
 	TermReport     model.TermReport       `msg:"Witness"`

@@ -92,9 +92,6 @@ type Advertisement struct {
 	NeedsStamp bool            `msg:"N,omitempty"`
 	// AdoptsFormat is set if a push may have another format than Format.
 	AdoptsFormat bool `msg:"AF,omitempty"`
-	// At cluster version 4, AllowsMarker and Tag replace the redirect. Git echoes them as PushRequest.HasMarker and PushRequest.Tag.
-	AllowsMarker bool                   `msg:"M,omitempty"`
-	Tag          model.AdvertisementTag `msg:"T,omitempty"`
 }
 
 // PushClient describes the request for a push advertisement.
@@ -128,8 +125,6 @@ type PushRequest struct {
 	MayBeResent     bool            `msg:"X,omitempty"`
 	IsBare          bool            `msg:"B,omitempty"`
 	IgnoresRedirect bool            `msg:"I,omitempty"`
-	// HasMarker is set at cluster version 4 for a push that needed no stamp. It counts as MayBeResent.
-	HasMarker bool `msg:"M,omitempty"`
 	// Tag is that of pushdedup.Push.
 	Tag model.AdvertisementTag `msg:"T,omitempty"`
 	// Landing is nil for the push of a Git client. A landing needs cluster version 3.

@@ -15,24 +15,20 @@ import (
 func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
-	if z.AcceptsRuns == false {
+	if z.NeedsRunData == false {
 		zb0001Len--
 		zb0001Mask |= 0x1
 	}
-	if z.NeedsRunData == false {
+	if z.KnownRuns == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.KnownRuns == nil {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
 	if z.Client == (PushClient{}) {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -40,16 +36,11 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
 		if (zb0001Mask & 0x1) == 0 { // if not omitted
-			// string "ar"
-			o = append(o, 0xa2, 0x61, 0x72)
-			o = msgp.AppendBool(o, z.AcceptsRuns)
-		}
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
 			// string "nr"
 			o = append(o, 0xa2, 0x6e, 0x72)
 			o = msgp.AppendBool(o, z.NeedsRunData)
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
 			// string "kr"
 			o = append(o, 0xa2, 0x6b, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.KnownRuns)))
@@ -71,7 +62,7 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ForPush"
 		o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x50, 0x75, 0x73, 0x68)
 		o = msgp.AppendBool(o, z.ForPush)
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "pc"
 			o = append(o, 0xa2, 0x70, 0x63)
 			// check for omitted fields
@@ -144,12 +135,6 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "ar":
-			z.AcceptsRuns, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AcceptsRuns")
-				return
-			}
 		case "nr":
 			z.NeedsRunData, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -254,7 +239,7 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdvertiseCall) Msgsize() (s int) {
-	s = 1 + 3 + msgp.BoolSize + 3 + msgp.BoolSize + 3 + msgp.ArrayHeaderSize
+	s = 1 + 3 + msgp.BoolSize + 3 + msgp.ArrayHeaderSize
 	for za0001 := range z.KnownRuns {
 		s += z.KnownRuns[za0001].Msgsize()
 	}
@@ -349,8 +334,8 @@ func (z *AdvertiseResponse) Msgsize() (s int) {
 func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Stamp.IsZero() {
 		zb0001Len--
@@ -363,10 +348,6 @@ func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.AdoptsFormat == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
-	}
-	if z.AllowsMarker == false {
-		zb0001Len--
-		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -408,18 +389,6 @@ func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "AF"
 			o = append(o, 0xa2, 0x41, 0x46)
 			o = msgp.AppendBool(o, z.AdoptsFormat)
-		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "M"
-			o = append(o, 0xa1, 0x4d)
-			o = msgp.AppendBool(o, z.AllowsMarker)
-		}
-		// string "T"
-		o = append(o, 0xa1, 0x54)
-		o, err = z.Tag.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Tag")
-			return
 		}
 	}
 	return
@@ -479,18 +448,6 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AdoptsFormat")
 				return
 			}
-		case "M":
-			z.AllowsMarker, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AllowsMarker")
-				return
-			}
-		case "T":
-			bts, err = z.Tag.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Tag")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -505,7 +462,7 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Advertisement) Msgsize() (s int) {
-	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize() + 2 + z.Stamp.Msgsize() + 2 + msgp.BoolSize + 3 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize()
+	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize() + 2 + z.Stamp.Msgsize() + 2 + msgp.BoolSize + 3 + msgp.BoolSize
 	return
 }
 
@@ -2875,8 +2832,8 @@ func (z FeedStart) Msgsize() (s int) {
 func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.IsFromGit == false {
 		zb0001Len--
@@ -2886,17 +2843,13 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.DefersLongList == false {
+	if z.OmitsPack == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.OmitsPack == false {
-		zb0001Len--
-		zb0001Mask |= 0x40
-	}
 	if z.ResumedVersion == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2927,16 +2880,11 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.IsPrewarm)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "dl"
-			o = append(o, 0xa2, 0x64, 0x6c)
-			o = msgp.AppendBool(o, z.DefersLongList)
-		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "OmitsPack"
 			o = append(o, 0xa9, 0x4f, 0x6d, 0x69, 0x74, 0x73, 0x50, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.OmitsPack)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "rv"
 			o = append(o, 0xa2, 0x72, 0x76)
 			if z.ResumedVersion == nil {
@@ -3008,12 +2956,6 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsPrewarm")
 				return
 			}
-		case "dl":
-			z.DefersLongList, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DefersLongList")
-				return
-			}
 		case "OmitsPack":
 			z.OmitsPack, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3057,7 +2999,7 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 3 + msgp.BoolSize + 10 + msgp.BoolSize + 3
+	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 10 + msgp.BoolSize + 3
 	if z.ResumedVersion == nil {
 		s += msgp.NilSize
 	} else {
@@ -4656,8 +4598,8 @@ func (z *PushGrantsCall) Msgsize() (s int) {
 func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -4695,17 +4637,13 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.HasMarker == false {
-		zb0001Len--
-		zb0001Mask |= 0x2000
-	}
 	if z.Landing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x4000
 	}
 	if z.LFS == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x8000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4795,11 +4733,6 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x49)
 			o = msgp.AppendBool(o, z.IgnoresRedirect)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "M"
-			o = append(o, 0xa1, 0x4d)
-			o = msgp.AppendBool(o, z.HasMarker)
-		}
 		// string "T"
 		o = append(o, 0xa1, 0x54)
 		o, err = z.Tag.MarshalMsg(o)
@@ -4807,7 +4740,7 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Tag")
 			return
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Landing"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 			if z.Landing == nil {
@@ -4820,7 +4753,7 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "LFS"
 			o = append(o, 0xa3, 0x4c, 0x46, 0x53)
 			if z.LFS == nil {
@@ -4994,12 +4927,6 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IgnoresRedirect")
 				return
 			}
-		case "M":
-			z.HasMarker, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HasMarker")
-				return
-			}
 		case "T":
 			bts, err = z.Tag.UnmarshalMsg(bts)
 			if err != nil {
@@ -5114,7 +5041,7 @@ func (z *PushRequest) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Stamp.Msgsize() + 2 + z.ConnectionStamp.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8
+	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Stamp.Msgsize() + 2 + z.ConnectionStamp.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8
 	if z.Landing == nil {
 		s += msgp.NilSize
 	} else {

@@ -68,7 +68,6 @@ func (s *Store) install(id model.ExtentID, temporaryPath string, isVerified bool
 		return err
 	}
 	defer file.Release()
-	isVerified = isVerified && s.nodes.GetClusterVersion() >= model.ClusterVersion5
 	if err := file.WriteID(id, isVerified); err != nil {
 		return err
 	}

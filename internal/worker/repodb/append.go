@@ -59,7 +59,7 @@ func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (i
 		return false, err
 	}
 	last, isValid := readLastTrailer(file, header, request.Repo)
-	if !isValid || last.seq+1 != request.FirstSeq || last.journalSize+uint64(addedSize) > getJournalLimit(request.ClusterVersion) {
+	if !isValid || last.seq+1 != request.FirstSeq || last.journalSize+uint64(addedSize) > maxJournalBytes {
 		return false, nil
 	}
 	return true, writeDurably(file, appendFrames(make([]byte, 0, addedSize), request.Repo, last, request.Effects))
@@ -71,7 +71,7 @@ func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (i
 func CreateWithJournal(dataDirectory string, request *actorapi.CheckpointRequest) (isCreated bool, err error) {
 	template, err := getTemplate()
 	if err != nil || request.FirstSeq != 1 || len(request.RowIndexes) > 0 ||
-		uint64(frameOverhead+countFrameBytes(request.Effects)) > getJournalLimit(request.ClusterVersion) {
+		uint64(frameOverhead+countFrameBytes(request.Effects)) > maxJournalBytes {
 		return false, err
 	}
 	const flags = unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL

@@ -24,17 +24,7 @@ const (
 	// maxJournalBytes bounds what an activation replays. It holds all pushes of most sessions, whose
 	// tables are then never updated. See journal/measurements/many-sessions.md.
 	maxJournalBytes = 256 << 10
-	// maxVersion4JournalBytes is all that a node of cluster version 4 reads of a journal.
-	maxVersion4JournalBytes = 64 << 10
 )
-
-// getJournalLimit returns the size up to which a journal may grow at clusterVersion.
-func getJournalLimit(clusterVersion model.ClusterVersion) uint64 {
-	if clusterVersion < model.ClusterVersion5 {
-		return maxVersion4JournalBytes
-	}
-	return maxJournalBytes
-}
 
 // trailer describes the journal up to the end of one frame.
 type trailer struct {

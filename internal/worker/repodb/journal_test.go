@@ -92,14 +92,14 @@ func TestAppendEffects_requiresFileThatEndsBeforeFirstSeq(t *testing.T) {
 }
 
 func TestCreateWithJournal_createsOnlyAMissingDatabaseFromFirstSeq(t *testing.T) {
-	h := newHistory(t, 1, 40, 2500, 100)
+	h := newHistory(t, 1, 160, 2500, 100)
 	createDatabase := func(firstSeq, lastSeq uint64) bool {
 		isCreated, err := CreateWithJournal(h.directory, h.newRequest(firstSeq, lastSeq))
 		require.NoError(t, err)
 		return isCreated
 	}
 	require.False(t, createDatabase(2, 3))
-	require.False(t, createDatabase(1, 40))
+	require.False(t, createDatabase(1, 160))
 	require.True(t, createDatabase(1, 3))
 	require.False(t, createDatabase(1, 2))
 	require.True(t, h.appendEffects(4, 5))
@@ -121,29 +121,27 @@ func TestPreserveEffects_keepsEffectsAndFileStaysDamaged(t *testing.T) {
 	require.Equal(t, status.Corrupt, status.GetCode(h.compareVersion(8)))
 }
 
-func TestAppendEffects_exceedsWhatVersion4ReadsOnlyFromVersion5(t *testing.T) {
+func TestAppendEffects_fillsTheJournalUpToItsLimit(t *testing.T) {
 	const effectCount = 400
-	for clusterVersion, expectedLimit := range map[model.ClusterVersion]int{model.ClusterVersion4: 64 << 10, model.ClusterVersion5: 256 << 10} {
-		h := newHistory(t, 1, effectCount, 2500, 100)
-		require.NoError(t, CreateShardDirectory(GetShardDirectory(h.directory, h.repo.Shard())))
-		writeJournal := func(write func(string, *actorapi.CheckpointRequest) (bool, error), firstSeq, lastSeq uint64) bool {
-			request := h.newRequest(firstSeq, lastSeq)
-			request.ClusterVersion = clusterVersion
-			isWritten, err := write(h.directory, request)
-			require.NoError(t, err)
-			return isWritten
-		}
-		var lastSeq uint64
-		for frameOverhead+countFrameBytes(h.effects[:lastSeq+1]) <= expectedLimit {
-			lastSeq++
-		}
-		require.False(t, writeJournal(CreateWithJournal, 1, lastSeq+1))
-		require.True(t, writeJournal(CreateWithJournal, 1, lastSeq-1))
-		require.True(t, writeJournal(AppendEffects, lastSeq, lastSeq))
-		require.False(t, writeJournal(AppendEffects, lastSeq+1, lastSeq+1))
-		require.NoError(t, h.verify(lastSeq))
-		require.NoError(t, h.compareVersion(lastSeq))
-		require.NoError(t, h.checkpoint(lastSeq+1, effectCount))
-		require.NoError(t, h.compareVersion(effectCount))
+	const expectedLimit = 256 << 10
+	h := newHistory(t, 1, effectCount, 2500, 100)
+	require.NoError(t, CreateShardDirectory(GetShardDirectory(h.directory, h.repo.Shard())))
+	writeJournal := func(write func(string, *actorapi.CheckpointRequest) (bool, error), firstSeq, lastSeq uint64) bool {
+		request := h.newRequest(firstSeq, lastSeq)
+		isWritten, err := write(h.directory, request)
+		require.NoError(t, err)
+		return isWritten
 	}
+	var lastSeq uint64
+	for frameOverhead+countFrameBytes(h.effects[:lastSeq+1]) <= expectedLimit {
+		lastSeq++
+	}
+	require.False(t, writeJournal(CreateWithJournal, 1, lastSeq+1))
+	require.True(t, writeJournal(CreateWithJournal, 1, lastSeq-1))
+	require.True(t, writeJournal(AppendEffects, lastSeq, lastSeq))
+	require.False(t, writeJournal(AppendEffects, lastSeq+1, lastSeq+1))
+	require.NoError(t, h.verify(lastSeq))
+	require.NoError(t, h.compareVersion(lastSeq))
+	require.NoError(t, h.checkpoint(lastSeq+1, effectCount))
+	require.NoError(t, h.compareVersion(effectCount))
 }

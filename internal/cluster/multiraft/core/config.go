@@ -77,8 +77,6 @@ type Config struct {
 	BusyEntryCount int
 	// MinResignationTicks extends quorumTimeoutTicks and stallTimeoutTicks.
 	MinResignationTicks uint64
-	// HasOldPeers, if not nil, reports whether a peer may run a release that lacks the rules of omitted_report.go.
-	HasOldPeers func() bool
 	// LaneCount, unless it is 0, divides the replicas for RunLanes; see lane.go.
 	LaneCount int
 	// RunLanes calls runLane once for each index below laneCount, in any order or concurrently. Those lanes

@@ -26,9 +26,6 @@ func (r *Replica) canOmitReport(missing []model.NodeID, newest report) bool {
 	if len(missing) != 1 || len(newest.voters) < minVotersToOmitReport || !slices.Contains(newest.voters, r.node.config.Self) || r.rejoin.isForced {
 		return false
 	}
-	if hasOldPeers := r.node.config.HasOldPeers; hasOldPeers != nil && hasOldPeers() { // Moves can give any shard five voters.
-		return false
-	}
 	emptyCount := encodeBool(r.log.getLast().index == 0)
 	for node, received := range r.rejoin.reports {
 		emptyCount += encodeBool(received.last.index == 0 && slices.Contains(newest.voters, node))

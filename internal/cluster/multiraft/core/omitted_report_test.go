@@ -49,17 +49,6 @@ func TestOmittedReport_isNeverOneOfFourOrTwoOfFive(t *testing.T) {
 	}
 }
 
-func TestOmittedReport_isAwaitedBesideAnOldRelease(t *testing.T) {
-	g := startGroup(t, 5)
-	running := g.nodes[1:]
-	g.blockLinks(g.nodes[0], running...)
-	restartAll(running...)
-	running[0].node.config.HasOldPeers = func() bool { return true }
-	g.runUntil(func() bool { return !running[1].isAwaitingReports() }, running...)
-	require.True(t, running[0].isAwaitingReports())
-	require.Zero(t, running[0].rejoin.request.minTerm)
-}
-
 func TestOmittedReport_isAwaitedBesideTwoEmptyDisks(t *testing.T) {
 	g := startGroup(t, 5)
 	running := g.nodes[1:]

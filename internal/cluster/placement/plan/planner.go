@@ -14,9 +14,8 @@ const balanceTolerance = 0.05
 type planner struct {
 	*layout
 	moveBudget
-	shards            []Shard
-	waitingShards     map[model.ShardID]bool
-	isClusterVersion5 bool
+	shards        []Shard
+	waitingShards map[model.ShardID]bool
 }
 
 // PlanMoves returns the shard records that should change next; none if m is balanced or if
@@ -35,7 +34,6 @@ func PlanUrgentMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardI
 func planChanges(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool, includesBalancing bool) []Shard {
 	p := &planner{
 		layout: newLayout(m.Nodes, len(m.Shards)), shards: slices.Clone(m.Shards), waitingShards: waitingShards,
-		isClusterVersion5: m.ClusterVersion >= model.ClusterVersion5,
 	}
 	for i := range p.shards {
 		p.setReplicas(p.shards[i].ID, p.getMembers(p.shards[i].Replicas))
@@ -311,7 +309,7 @@ func (p *planner) startMove(shard *Shard, source, destination *member) {
 	if source == nil {
 		replicas = append(replicas, destination)
 	} else {
-		if p.isClusterVersion5 && source.Liveness == Dead && !slices.Contains(shard.Joining, source.ID) {
+		if source.Liveness == Dead && !slices.Contains(shard.Joining, source.ID) {
 			shard.Former = source.ID
 		}
 		// A joining source may already have been promoted, so it too is listed as leaving.

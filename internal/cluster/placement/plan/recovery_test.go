@@ -48,10 +48,6 @@ func TestPlanMoves_givesAReturningNodeItsFormerShards(t *testing.T) {
 func TestPlanMoves_namesNoFormerNodeThatCannotGetItsShards(t *testing.T) {
 	initial := NewMap("test", createNodes(0, 4, 0), 16)
 	node := initial.Nodes[1]
-	m, _ := runPlanner(t, setLiveness(initial, Dead, node))
-	require.Zero(t, countFormers(m), "below cluster version 5")
-
-	initial.ClusterVersion = model.ClusterVersion5
 	repaired, _ := runPlanner(t, setLiveness(initial, Dead, node))
 	for _, change := range []func(*Node){func(n *Node) { n.Draining = true }, func(n *Node) { n.Removed = true }, func(n *Node) { n.Space = Full }} {
 		returned := node

@@ -33,7 +33,7 @@ func (p *planner) resizeSystemShard() {
 			p.addToMoveCounts(shard, +1)
 		}
 	}
-	if p.isClusterVersion5 && len(eligible) >= SystemVoterCount && !isUneven && p.isStable(shard) {
+	if len(eligible) >= SystemVoterCount && !isUneven && p.isStable(shard) {
 		for range SystemVoterCount - len(shard.Replicas) {
 			p.replaceReplica(shard, nil)
 		}

@@ -15,8 +15,6 @@ func TestPlanMoves_resizesTheSystemShard(t *testing.T) {
 		m, _ = runPlanner(t, updateNodes(m, changed...))
 		require.Len(t, m.Shards[model.SystemShard].Replicas, expected)
 	}
-	requireVoterCount(3)
-	m.ClusterVersion = model.ClusterVersion5
 	requireVoterCount(5)
 	full := m.Nodes[0]
 	full.Space = Full

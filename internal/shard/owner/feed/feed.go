@@ -157,7 +157,7 @@ func (l Leader) appendEvents(ctx context.Context, call *AppendEventsCall) (*appe
 
 func (l Leader) commitEvents(events []*catalog.OutboxEvent) error {
 	command := &catalog.Command{AppendEvents: events}
-	if l.Config.FeedLimits != (catalog.FeedLimits{}) && l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
+	if l.Config.FeedLimits != (catalog.FeedLimits{}) {
 		command.FeedLimits = &l.Config.FeedLimits
 	}
 	_, err := l.Propose(command)

@@ -68,7 +68,7 @@ func (l Leader) proposeWithEvents(command *catalog.Command) (catalog.Outcome, er
 		defer l.State.outboxSignal.Notify()
 		return l.CommitCommand(command)
 	}
-	hasTrim := l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5 && current.beginTrim(command, OutboxPageSize/2, minTrimInterval)
+	hasTrim := current.beginTrim(command, OutboxPageSize/2, minTrimInterval)
 	outcome, err := l.CommitCommand(command)
 	if hasTrim {
 		current.endTrim(command, err == nil)

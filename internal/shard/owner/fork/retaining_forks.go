@@ -73,11 +73,7 @@ func (l Leader) FindRetainingForks(ctx context.Context, repository *model.Reposi
 	shardapi.SortReferences(result.RetainingDeletedForks)
 	count = max(count, min(len(pinning), 1)) // A purged fork keeps the bytes until it has released its pin.
 
-	if l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
-		call.HasCandidates = true
-	} else {
-		call.Collected = allVersions // An older node cannot check a candidate, so each one counts.
-	}
+	call.HasCandidates = true
 	failpoint.WaitIfHeld(failpoint.CandidateCount)
 	// The candidates are not named, although an older node returns their names.
 	walk.result = new(shardapi.CollectResponse)

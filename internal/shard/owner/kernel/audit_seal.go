@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 )
@@ -48,9 +47,9 @@ func (s *auditSealer) enterTerm(l Leader) error {
 	return err
 }
 
-// needsAuditSeal reports whether beginProposal must precede command, whose Version is set.
+// needsAuditSeal reports whether beginProposal must precede command.
 func needsAuditSeal(command *catalog.Command) bool {
-	return command.Version >= model.ClusterVersion5 && (command.Audit != nil || command.Expire || command.DeleteNamespace != nil || command.PinRebuild != nil)
+	return command.Audit != nil || command.Expire || command.DeleteNamespace != nil || command.PinRebuild != nil
 }
 
 // beginProposal sets command.SealAudit. Unless it fails, the caller calls endProposal after the proposal.

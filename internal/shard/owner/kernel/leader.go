@@ -84,9 +84,7 @@ func (l Leader) CommitCommand(command *catalog.Command) (catalog.Outcome, error)
 			return catalog.Outcome{}, err
 		}
 		command.Time = now.Latest
-		if l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
-			command.TimeError = now.Latest - now.Earliest
-		}
+		command.TimeError = now.Latest - now.Earliest
 	}
 	if err := command.SetVersion(l.Config.Directory.GetClusterVersion()); err != nil {
 		return catalog.Outcome{}, err

@@ -88,7 +88,7 @@ func (l Leader) addPushSteps(command *catalog.Command, write *QueuedWrite, resul
 	if isAccepted {
 		addTagStep(command, step, state.AdvanceTag(push))
 	}
-	if isAccepted && state.IsBesideOldOwners || !isRepositoryToken(state.Token) && (isAccepted || push.MayBeResent) { // The step updates a catalog.Pusher.
+	if !isRepositoryToken(state.Token) && (isAccepted || push.MayBeResent) { // The step updates a catalog.Pusher.
 		step.Key, step.FirstSeq = push.ComputeUpdatesKey(), state.Seq
 		command.PushSteps = append(command.PushSteps, step)
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"gitfleet/internal/cluster/transport"
-	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
@@ -82,7 +81,7 @@ func isGitPush(request *shardapi.PushRequest) bool {
 func DescribePush(request *shardapi.PushRequest) pushdedup.Push {
 	return pushdedup.Push{
 		Updates: request.Updates, Atomic: request.Atomic, Stamp: request.Stamp, ConnectionStamp: request.ConnectionStamp,
-		MayBeResent: request.MayBeResent || request.HasMarker, IsBare: request.IsBare, IgnoresRedirect: request.IgnoresRedirect,
+		MayBeResent: request.MayBeResent, IsBare: request.IsBare, IgnoresRedirect: request.IgnoresRedirect,
 		Tag: request.Tag,
 	}
 }
@@ -92,7 +91,6 @@ func (l Leader) NewDedupState(ctx context.Context, repository *model.Repository,
 	key := termRepository{l.Term, repository.State.ID}
 	return pushdedup.State{
 		Repo: key.repo, Seq: repository.State.Seq, Token: token, HasRewind: repository.State.FirstRewindSeq != 0,
-		IsBesideOldOwners: l.Config.Directory.GetClusterVersion() < model.ClusterVersion5,
 		GetHistory: func() *pushdedup.History {
 			transport.EndInline(ctx) // Another call may be loading the history.
 			history, _ := l.service.Histories.SetIfAbsent(key, new(pushdedup.History))
@@ -151,15 +149,9 @@ func (l Leader) StampAdvertisement(ctx context.Context, id model.RepoID, call *s
 	}
 	advertisement := &response.Advertisement
 	advertisement.Stamp = model.NewPushStamp(id, state.Seq, state.TagState.GetTag())
-	advertisement.NeedsStamp, err = state.NeedsStamp(call.Client.IsForwarded || state.IsBesideOldOwners)
+	advertisement.NeedsStamp, err = state.NeedsStamp(call.Client.IsForwarded)
 	if advertisement.NeedsStamp && err == nil {
 		advertisement.Stamp, err = l.issuePendingStamp(&state)
-	}
-	if state.IsBesideOldOwners { // Gateways of release 06eae7c answer a stamped URL with 400, so the push borrows its stamp.
-		advertisement.AllowsMarker, advertisement.NeedsStamp = !advertisement.NeedsStamp, false
-		if call.Client.EchoesTag && advertisement.Format == object.SHA1 {
-			advertisement.Tag = advertisement.Stamp.GetTag()
-		}
 	}
 	if state.HasRewind {
 		l.updateHistory(id, nil)
@@ -212,10 +204,6 @@ func (l Leader) isPossibleCopy(repository *model.Repository, write *QueuedWrite)
 		return false, nil
 	}
 	checked := &CheckedPush{Push: DescribePush(request), state: l.NewDedupState(l.Context, repository, request.Target.TokenID)}
-	if checked.state.IsBesideOldOwners && request.Stamp.IsZero() && request.ConnectionStamp.IsZero() && !request.HasMarker && !request.IsBare {
-		// See StampAdvertisement. Only git echoes the marker, so other clients also lack it if they need no stamp.
-		checked.Push.IgnoresRedirect = request.Tag != model.NoTag || checked.state.HasRewind || !isRepositoryToken(checked.state.Token)
-	}
 	if write.Checked != nil { // A batch that exceeds the quota is decided again.
 		checked.Push = write.Checked.Push
 	} else if checked.Push.IgnoresRedirect || !request.Stamp.IsZero() {

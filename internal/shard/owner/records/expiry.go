@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/support/failpoint"
@@ -23,7 +22,7 @@ func (s *shardState) startExpiry() {
 		interval, err := l.ExpireRows()
 		s.expiryCheckTime.Store(l.GetEarliestTime() + interval.Milliseconds())
 		isDue, _ := replica.QueryCatalog(s.Replica, func(c *catalog.Catalog) bool {
-			return c.NeedsCollection() || l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5 && c.HasUncountedRecords()
+			return c.NeedsCollection() || c.HasUncountedRecords()
 		})
 		if isDue && err == nil {
 			_, err = l.Propose(&catalog.Command{Collect: true})

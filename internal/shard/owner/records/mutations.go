@@ -42,9 +42,7 @@ func (l Leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	if request.Idempotency != nil {
 		repository.TokenKeyID = request.TokenKeyID
 	}
-	if l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
-		repository.State.Adoptions, repository.HasDefaultMaxForks = request.Adoptions, request.Parent != nil
-	}
+	repository.State.Adoptions, repository.HasDefaultMaxForks = request.Adoptions, request.Parent != nil
 	if request.Limits != nil {
 		l.service.limitFork(repository, request.Limits)
 	}

@@ -21,22 +21,12 @@ import (
 // shard unless that has been recovered. See journal/design/banned-disks.md.
 
 const (
-	// EpochLeaseDuration is below the second for which a forced replica of cluster version 4 awaits reports.
-	EpochLeaseDuration   = 800 * time.Millisecond
 	lineageCheckTimeout  = 4 * time.Second
-	maxEpochLeaseCount   = 4096
 	maxCheckedLayerCount = 16384
 )
 
-// epochLease is an epoch that the leader of a shard confirmed after requestTime.
-type epochLease struct {
-	epoch       uint64
-	requestTime time.Time
-}
-
 // lineageChecks caches the answers of the shards of ancestors.
 type lineageChecks struct {
-	leases *lru.Cache[model.ShardID, epochLease]
 	// layerEpochs has the last epoch in which each layer is known to exist.
 	layerEpochs *lru.Cache[model.LayerID, uint64]
 	calls       singleflight.Group
@@ -44,8 +34,7 @@ type lineageChecks struct {
 
 func newLineageChecks() *lineageChecks {
 	checks := new(lineageChecks)
-	checks.leases, _ = lru.New[model.ShardID, epochLease](maxEpochLeaseCount) // Fails only for a size below 1.
-	checks.layerEpochs, _ = lru.New[model.LayerID, uint64](maxCheckedLayerCount)
+	checks.layerEpochs, _ = lru.New[model.LayerID, uint64](maxCheckedLayerCount) // Fails only for a size below 1.
 	return checks
 }
 
@@ -55,8 +44,8 @@ func (l Leader) CheckLineage(ctx context.Context, repository *model.Repository) 
 		return nil
 	}
 	for _, layerID := range repository.State.Lineage.ListLayerIDs() {
-		epoch, err := l.getShardEpoch(layerID.Repo.Shard())
-		if err == nil && epoch > 0 {
+		var err error
+		if epoch := l.getShardEpoch(layerID.Repo.Shard()); epoch > 0 {
 			err = l.checkLayerInEpoch(layerID, epoch)
 		}
 		if status.GetCode(err) == status.SnapshotLost {
@@ -71,30 +60,11 @@ func (l Leader) CheckLineage(ctx context.Context, repository *model.Repository) 
 }
 
 // getShardEpoch returns a number that changes with each forced recovery of shard, or 0 if there was none.
-func (l Leader) getShardEpoch(shard model.ShardID) (uint64, error) {
-	switch {
-	case shard == l.ShardID:
-		return uint64(model.GetRecoveryEpoch(l.Term)), nil
-	case l.Config.Directory.GetClusterVersion() >= model.ClusterVersion5:
-		return l.Config.GetShardEpoch(shard), nil
+func (l Leader) getShardEpoch(shard model.ShardID) uint64 {
+	if shard == l.ShardID {
+		return uint64(model.GetRecoveryEpoch(l.Term))
 	}
-	// A node of an earlier release recovers a shard without telling the others, so only its leader knows.
-	leases, minRequestTime := l.service.lineageChecks.leases, time.Now().Add(-EpochLeaseDuration)
-	for {
-		if lease, found := leases.Get(shard); found && lease.requestTime.After(minRequestTime) {
-			return lease.epoch, nil
-		}
-		if err := l.runSharedCheck(fmt.Sprint(shard), func(ctx context.Context) error {
-			requestTime := time.Now()
-			recovery, err := router.Call(ctx, l.Router, kernel.GetRecoveryMethod, &kernel.ShardCall{Shard: shard})
-			if err == nil {
-				leases.Add(shard, epochLease{uint64(recovery.Epoch), requestTime})
-			}
-			return err
-		}); err != nil {
-			return 0, err
-		}
-	}
+	return l.Config.GetShardEpoch(shard)
 }
 
 // checkLayerInEpoch returns SnapshotLost unless snapshot exists. Within an epoch, a pinned layer cannot be lost.
@@ -115,13 +85,9 @@ func (l Leader) checkLayerInEpoch(layerID model.LayerID, epoch uint64) error {
 	})
 }
 
-// isLayerOnAReplica replaces the answer of a leader while the shard of snapshot has none. At cluster version 4 a
-// recovery bans no disk, so a replica proves nothing.
+// isLayerOnAReplica replaces the answer of a leader while the shard of snapshot has none.
 func (l Leader) isLayerOnAReplica(layerID model.LayerID) bool {
 	config, shard := l.Config, layerID.Repo.Shard()
-	if config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		return false
-	}
 	ctx, cancel := context.WithTimeout(l.Context, lineageCheckTimeout)
 	defer cancel()
 	call := &FindLayerCall{Layer: layerID, MinEpoch: config.GetCommittedEpoch(shard)}

@@ -176,10 +176,6 @@ func (l Leader) requestAllPinClaims() error {
 			return l.requestPinClaims(ctx, &call)
 		})
 	}
-	if l.Config.Directory.GetClusterVersion() < model.ClusterVersion5 { // An earlier release ignores OtherRecovered.
-		_, err := run([]model.ShardID{l.ShardID})
-		return err
-	}
 	_, err := l.service.claimSweep.join(l.Context, l.ShardID, run)
 	return err
 }
