@@ -47,7 +47,10 @@ type LandingOptions struct {
 	// are, only those of their trees and blobs are stored that the new commits have.
 	HidesReplacedCommits bool
 	// IsDryRun, from cluster version 5, rejects with protocol.DryRunReason a landing that the branch and the rules for refs permit.
+	// A landing that changes nothing is accepted.
 	IsDryRun bool `msg:",omitempty"`
+	// CopiedLFSObjects has the ids of the LFS objects that a dry run treats as stored.
+	CopiedLFSObjects [][32]byte `msg:",omitempty"`
 }
 
 // SharesParent reports whether o, which may be nil, has a ParentRef.
@@ -65,6 +68,10 @@ type Landing struct {
 	Conflicts     []Conflict `msg:"c,omitempty"`
 	// Commit describes New after a landing with CopiedPaths, from cluster version 4.
 	Commit *LandedCommit `msg:"d,omitempty"`
+	// After a dry run, which is never stored, PackBytes is the size of the packs that the landing would add, and
+	// RefBytes the resulting argument of Repository.SumUsage.
+	PackBytes int64 `msg:",omitempty"`
+	RefBytes  int64 `msg:",omitempty"`
 }
 
 // LandedCommit has the fields of a landed REST commit that its request does not determine. Its parent is Landing.Old.

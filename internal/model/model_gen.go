@@ -2860,8 +2860,8 @@ func (z *LandedCommit) Msgsize() (s int) {
 func (z *Landing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.UpdateIndex == 0 {
 		zb0001Len--
@@ -2878,6 +2878,14 @@ func (z *Landing) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Commit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.PackBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.RefBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2943,6 +2951,16 @@ func (z *Landing) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa1, 0x63)
 				o = msgp.AppendString(o, z.Commit.CommitterTime)
 			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "PackBytes"
+			o = append(o, 0xa9, 0x50, 0x61, 0x63, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendInt64(o, z.PackBytes)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "RefBytes"
+			o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendInt64(o, z.RefBytes)
 		}
 	}
 	return
@@ -3090,6 +3108,18 @@ func (z *Landing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "PackBytes":
+			z.PackBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PackBytes")
+				return
+			}
+		case "RefBytes":
+			z.RefBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefBytes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3114,6 +3144,7 @@ func (z *Landing) Msgsize() (s int) {
 	} else {
 		s += 1 + 2 + z.Commit.Tree.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Commit.AuthorTime) + 2 + msgp.StringPrefixSize + len(z.Commit.CommitterTime)
 	}
+	s += 10 + msgp.Int64Size + 9 + msgp.Int64Size
 	return
 }
 
@@ -3149,8 +3180,8 @@ func (z LandingMode) Msgsize() (s int) {
 func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.KeptModePaths == nil {
 		zb0001Len--
@@ -3159,6 +3190,10 @@ func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.IsDryRun == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.CopiedLFSObjects == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3211,6 +3246,14 @@ func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "IsDryRun"
 			o = append(o, 0xa8, 0x49, 0x73, 0x44, 0x72, 0x79, 0x52, 0x75, 0x6e)
 			o = msgp.AppendBool(o, z.IsDryRun)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "CopiedLFSObjects"
+			o = append(o, 0xb0, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x4c, 0x46, 0x53, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CopiedLFSObjects)))
+			for za0003 := range z.CopiedLFSObjects {
+				o = msgp.AppendBytes(o, (z.CopiedLFSObjects[za0003])[:])
+			}
 		}
 	}
 	return
@@ -3330,6 +3373,25 @@ func (z *LandingOptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsDryRun")
 				return
 			}
+		case "CopiedLFSObjects":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopiedLFSObjects")
+				return
+			}
+			if cap(z.CopiedLFSObjects) >= int(zb0005) {
+				z.CopiedLFSObjects = (z.CopiedLFSObjects)[:zb0005]
+			} else {
+				z.CopiedLFSObjects = make([][32]byte, zb0005)
+			}
+			for za0003 := range z.CopiedLFSObjects {
+				bts, err = msgp.ReadExactBytes(bts, (z.CopiedLFSObjects[za0003])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "CopiedLFSObjects", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3352,7 +3414,7 @@ func (z *LandingOptions) Msgsize() (s int) {
 	for za0002 := range z.KeptModePaths {
 		s += msgp.StringPrefixSize + len(z.KeptModePaths[za0002])
 	}
-	s += 10 + msgp.StringPrefixSize + len(z.ParentRef) + 21 + msgp.BoolSize + 9 + msgp.BoolSize
+	s += 10 + msgp.StringPrefixSize + len(z.ParentRef) + 21 + msgp.BoolSize + 9 + msgp.BoolSize + 17 + msgp.ArrayHeaderSize + (len(z.CopiedLFSObjects) * (32 * (msgp.ByteSize)))
 	return
 }
 

@@ -96,32 +96,50 @@ func (z *Pointer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Pointers"
-	o = append(o, 0x84, 0xa8, 0x50, 0x6f, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pointers)))
-	for za0001 := range z.Pointers {
-		// map header, size 2
-		// string "OID"
-		o = append(o, 0x82, 0xa3, 0x4f, 0x49, 0x44)
-		o = msgp.AppendBytes(o, (z.Pointers[za0001].OID)[:])
-		// string "Size"
-		o = append(o, 0xa4, 0x53, 0x69, 0x7a, 0x65)
-		o = msgp.AppendInt64(o, z.Pointers[za0001].Size)
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.IsCopy == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "HasContent"
-	o = append(o, 0xaa, 0x48, 0x61, 0x73, 0x43, 0x6f, 0x6e, 0x74, 0x65, 0x6e, 0x74)
-	o = msgp.AppendBool(o, z.HasContent)
-	// string "Format"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
-	o, err = z.Format.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Format")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Pointers"
+		o = append(o, 0xa8, 0x50, 0x6f, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Pointers)))
+		for za0001 := range z.Pointers {
+			// map header, size 2
+			// string "OID"
+			o = append(o, 0x82, 0xa3, 0x4f, 0x49, 0x44)
+			o = msgp.AppendBytes(o, (z.Pointers[za0001].OID)[:])
+			// string "Size"
+			o = append(o, 0xa4, 0x53, 0x69, 0x7a, 0x65)
+			o = msgp.AppendInt64(o, z.Pointers[za0001].Size)
+		}
+		// string "HasContent"
+		o = append(o, 0xaa, 0x48, 0x61, 0x73, 0x43, 0x6f, 0x6e, 0x74, 0x65, 0x6e, 0x74)
+		o = msgp.AppendBool(o, z.HasContent)
+		// string "Format"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.Format.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "IsCopy"
+			o = append(o, 0xa6, 0x49, 0x73, 0x43, 0x6f, 0x70, 0x79)
+			o = msgp.AppendBool(o, z.IsCopy)
+		}
+		// string "ProtectedUntil"
+		o = append(o, 0xae, 0x50, 0x72, 0x6f, 0x74, 0x65, 0x63, 0x74, 0x65, 0x64, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+		o = msgp.AppendUint32(o, z.ProtectedUntil)
 	}
-	// string "ProtectedUntil"
-	o = append(o, 0xae, 0x50, 0x72, 0x6f, 0x74, 0x65, 0x63, 0x74, 0x65, 0x64, 0x55, 0x6e, 0x74, 0x69, 0x6c)
-	o = msgp.AppendUint32(o, z.ProtectedUntil)
 	return
 }
 
@@ -203,6 +221,12 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Format")
 				return
 			}
+		case "IsCopy":
+			z.IsCopy, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsCopy")
+				return
+			}
 		case "ProtectedUntil":
 			z.ProtectedUntil, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -223,6 +247,6 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + 9 + msgp.ArrayHeaderSize + (len(z.Pointers) * (10 + (sha256.Size * (msgp.ByteSize)) + msgp.Int64Size)) + 11 + msgp.BoolSize + 7 + z.Format.Msgsize() + 15 + msgp.Uint32Size
+	s = 1 + 9 + msgp.ArrayHeaderSize + (len(z.Pointers) * (10 + (sha256.Size * (msgp.ByteSize)) + msgp.Int64Size)) + 11 + msgp.BoolSize + 7 + z.Format.Msgsize() + 7 + msgp.BoolSize + 15 + msgp.Uint32Size
 	return
 }

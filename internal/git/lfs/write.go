@@ -15,6 +15,8 @@ type Write struct {
 	// HasContent is set if the write has the NewPackReader of its only pointer, for a repository of Format.
 	HasContent bool
 	Format     object.Format
+	// IsCopy is set if the content precedes a merge. The merge then turns on require_lfs_objects, and not this write.
+	IsCopy bool `msg:",omitempty"`
 	// ProtectedUntil is in Unix seconds. The owner sets it.
 	ProtectedUntil uint32
 }
