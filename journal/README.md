@@ -191,6 +191,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Abandoned content reads held the exclusive workers](bugs/abandoned-content-reads.md)
 - [A merge or revert refused an admitted object](bugs/admitted-object-refused.md)
 - [An amended copy suppressed its original](bugs/amended-copy.md)
+- [An archive revealed a hidden LFS pointer](bugs/archive-revealed-hidden-lfs-pointer.md)
 - [A refresh could not replace `release` by `release/1.0`](bugs/atomic-replacement.md)
 - [Audit records could fill a disk, hide a parameter and hold a token](bugs/audit-record-contents.md)
 - [A repository token could fill the disks with audit records](bugs/audit-records-fill-disks.md)

@@ -109,7 +109,7 @@ func (r *request) getModificationTime(source odb.Location) int64 {
 func (r *request) measureArchive(root object.ID, options actor.ArchiveOptions, maxBytes int64) (size int64, err error) {
 	err = r.walkTree("", root, func(path string, child diff.Node) error {
 		size += tarBlockBytes + int64(len(options.Prefix)+len(path))
-		if location, found := r.store.Find(child.ID); found {
+		if location, found := r.store.Find(child.ID); found && child.Mode.GetType() == object.TypeBlob {
 			file, _ := r.findFileContent(path, location) // writeNode reports a failure.
 			size += file.size
 		}

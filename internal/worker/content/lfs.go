@@ -59,7 +59,8 @@ func (r *request) checkLFSObjects(root object.ID) error {
 		return err
 	}
 	return r.walkTree("", root, func(path string, child diff.Node) (err error) {
-		if blob, found := r.store.Find(child.ID); found && child.Mode != object.ModeSymlink {
+		// The id of a submodule is no link, and may be that of a hidden object.
+		if blob, found := r.store.Find(child.ID); found && child.Mode.GetType() == object.TypeBlob && child.Mode != object.ModeSymlink {
 			_, err = r.findFileContent(path, blob)
 		}
 		return err
