@@ -33,7 +33,7 @@ func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Reques
 		return
 	}
 	s.announceRecoveryID(writer, request)
-	if err := s.config.Network.GetFault(); err != nil {
+	if err := s.config.getFault(); err != nil {
 		writeJSONError(writer, err)
 		return
 	}

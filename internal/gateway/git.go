@@ -55,7 +55,7 @@ func (s *Server) serveGit(writer http.ResponseWriter, httpRequest *http.Request,
 	response.ReportTiming(ctx, record.start)
 	err := panics.CatchPanic(getPanicCode(operation == smarthttp.Push), func() error {
 		// A fenced node refuses before the challenge.
-		if err := s.config.Network.GetFault(); err != nil {
+		if err := s.config.getFault(); err != nil {
 			return err
 		}
 		return request.Serve(ctx, s.git, &c.call, response)

@@ -65,8 +65,10 @@ type Config struct {
 	Extents   *filestore.Store
 	Streamer  *packstream.Streamer
 	Network   *transport.Network
-	Directory model.Directory
-	Cluster   Cluster
+	// CheckVersionStored, unless it is nil, is versiongate.Gate.CheckVersionStored.
+	CheckVersionStored func() error
+	Directory          model.Directory
+	Cluster            Cluster
 	// Router and Chunks serve backups and restores.
 	Router *router.Router
 	Chunks *chunkcache.Cache
@@ -119,7 +121,7 @@ func New(config Config) (*Server, error) {
 	}
 	s.git = &gitservice.Service{
 		Backend: s.backend, Directory: config.Directory, Authority: s.authority, Admission: admission.NewController(config.TemporaryDirectory),
-		Extents: config.Extents, Streamer: config.Streamer, GetFault: config.Network.GetFault, MaxRepositoryBytes: config.MaxRepositoryBytes,
+		Extents: config.Extents, Streamer: config.Streamer, GetFault: config.getFault, MaxRepositoryBytes: config.MaxRepositoryBytes,
 	}
 	s.mux, s.tunnels = s.newMux(), tunnel.NewServer(tunnelNode{s}, stallTimeout)
 	s.mux.HandleFunc("GET "+tunnel.Path, s.serveTunnel)
@@ -174,4 +176,12 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 	}
 	s.mux.ServeHTTP(writer, request)
+}
+
+// getFault returns the error with which the node refuses its clients, or nil.
+func (c *Config) getFault() error {
+	if err := c.Network.GetFault(); err != nil || c.CheckVersionStored == nil {
+		return err
+	}
+	return c.CheckVersionStored()
 }

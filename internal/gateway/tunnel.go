@@ -41,7 +41,7 @@ func (n tunnelNode) GetStatus() *tunnel.NodeStatus {
 	config := &n.config
 	described := &tunnel.NodeStatus{
 		ClusterID: config.Cluster.GetClusterID(), ShardCount: config.Directory.GetShardCount(), URL: config.Cluster.GetNodeURL(config.Network.Self()),
-		IsReady: config.Network.GetFault() == nil && config.Cluster.IsReady(),
+		IsReady: config.getFault() == nil && config.Cluster.IsReady(),
 	}
 	liveNodes, start := config.Directory.ListLiveNodes(), rand.Uint()
 	for offset := range uint(min(len(liveNodes), announcedPeerCount)) {

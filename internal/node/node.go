@@ -280,7 +280,8 @@ func (n *node) startGateway() (err error) {
 	n.keys.Subscribe(authority.SetKeys)
 	backend := router.New(n.network, n.directory)
 	n.gateway, err = gateway.New(gateway.Config{
-		Backend: backend, Router: backend, Chunks: n.cache, Authority: authority, Extents: n.extents, Streamer: packstream.New(n.cache), TemporaryDirectory: n.extents.GetTemporaryDirectory(),
+		CheckVersionStored: n.versionGate.CheckVersionStored,
+		Backend:            backend, Router: backend, Chunks: n.cache, Authority: authority, Extents: n.extents, Streamer: packstream.New(n.cache), TemporaryDirectory: n.extents.GetTemporaryDirectory(),
 		Network: n.network, Directory: n.directory, Cluster: n.placement, SlowRequestThreshold: n.config.SlowRequestThreshold, PublicURL: n.config.PublicURL,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
 		TrustedProxies: n.config.TrustedProxies, IdleTimeout: n.config.IdleTimeout, MaxRepositoryBytes: n.config.MaxRepositoryBytes,

@@ -12,7 +12,7 @@ import (
 // up their data after the upgrade.
 func TestBackup_ofEachReleaseIsRestoredIntoANewClusterAndContinued(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{testcluster.Version3Release, testcluster.Version4Release} {
+	for _, release := range []string{testcluster.Version3Release, testcluster.Version4Release, testcluster.Version5Release} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			source, store := startSingleNode(t, release), t.TempDir()

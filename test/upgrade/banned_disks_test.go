@@ -4,14 +4,11 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"gitfleet/api"
-	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
 
-func TestForceRecover_duringAnUpgradeNeedsOnlyTheSurvivorsUpgraded(t *testing.T) {
+func TestForceRecover_duringAnUpgradeBansTheLostDisksInBothReleases(t *testing.T) {
 	t.Parallel()
 	d := startRelease(t, testcluster.PreviousRelease, testcluster.Options{NodeCount: 4, ShardCount: 4})
 	upgraded, outdated, lost := d.cluster.Nodes[0], d.cluster.Nodes[1], d.cluster.Nodes[2:]
@@ -22,32 +19,24 @@ func TestForceRecover_duringAnUpgradeNeedsOnlyTheSurvivorsUpgraded(t *testing.T)
 	for _, node := range lost {
 		node.Kill()
 	}
-	require.ErrorContains(t, upgraded.TryCall(http.MethodPost, testcluster.GetRecoveryPath(lost...), nil, nil), "node "+outdated.ID+" cannot ban a disk")
-
-	outdated.Kill()
-	installCurrentBinary(outdated, testcluster.GetExecutable(t))
-	outdated.Start()
 	upgraded.ForceRecover(lost...)
-	d.cluster.WaitForStatus(func(status *api.Cluster) bool { return status.ClusterVersion == int(model.ClusterVersion5) })
 	d.pushCommit(app, smallPushBytes)
 
-	lost[0].Start() // The previous release exits at a later cluster version.
-	require.Error(t, lost[0].WaitForExit())
+	installCurrentBinary(lost[0], testcluster.GetExecutable(t))
 	for _, node := range lost {
-		installCurrentBinary(node, testcluster.GetExecutable(t))
 		node.Start()
 		node.WaitUntilBanned()
 	}
 	d.verify(upgraded, outdated)
 }
 
-// The previous release stored no ban, so only Raft's epochs keep the old disks from replacing the recovered history.
-func TestUpgrade_keepsAHistoryThatThePreviousReleaseRecovered(t *testing.T) {
+// Release 0.4 stored no ban, so only Raft's epochs keep the old disks from replacing the recovered history.
+func TestUpgrade_keepsAHistoryThatVersion4Recovered(t *testing.T) {
 	t.Parallel()
 	for name, isBanned := range map[string]bool{"without a ban": false, "with the ban of the changelog": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d := startRelease(t, testcluster.PreviousRelease, testcluster.Options{ShardCount: 1})
+			d := startRelease(t, testcluster.Version4Release, testcluster.Options{ShardCount: 1})
 			survivor, lost := d.node, d.listOtherNodes(d.node)
 			app := d.createRepository("team/app", "sha1")
 			survivor.Restart()

@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,60 +11,8 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// The backup has the keys RO, AD and LM, which the previous release does not read.
-func TestBackup_ofVersion5IsRestoredBeforeTheRise(t *testing.T) {
-	t.Parallel()
-	source, store := newDataSet(t, testcluster.Start(t, testcluster.Options{NodeCount: 1, ShardCount: 1})), t.TempDir()
-	parent := source.createRepository("new/parent", "sha1")
-	source.pushCommit(parent, smallPushBytes)
-	source.forkRepository(parent, api.ForkRequest{Name: "new/fork", Landing: api.LandingMerge})
-	source.node.CreateWithDefaults("new/unwritten")
-	source.node.Call(http.MethodPost, "/v1/repos", api.CreateRequest{Name: "linear/app", Landing: api.LandingRebase}, nil)
-	require.NoError(t, source.runBackupCommand("create", store))
-	source.cluster.KillAll()
-
-	d, owner := startSingleShardCluster(t, testcluster.PreviousRelease)
-	released, followers := owner.Command[0], d.listOtherNodes(owner)
-	d.node = followers[0]
-	for namespace, releasedNode := range map[string]*testcluster.Node{"old-owner": owner, "old-follower": followers[1]} {
-		releasedNode.Command[0] = released
-		d.restartWithExecutable(testcluster.GetExecutable(t), d.listOtherNodes(releasedNode)...)
-		require.NoError(t, d.runBackupCommand("restore", store, "new", "--as", namespace))
-		d.node.Call(http.MethodGet, "/v1/repos/"+namespace+"/unwritten", nil, nil)
-		for name, stored := range source.repositories {
-			restored := *stored
-			restored.Name, restored.Token = strings.Replace(name, "new", namespace, 1), d.cluster.AdminToken
-			d.repositories[restored.Name] = &restored
-		}
-		require.ErrorContains(t, d.runBackupCommand("restore", store, "linear"), "cluster version 5", namespace)
-		require.Equal(t, http.StatusNotFound, d.node.Send(http.MethodGet, "/v1/repos/linear/app", nil).StatusCode)
-		restricted := api.TokenRequest{Namespace: namespace, Access: api.AccessPush, PushRefs: []string{}}
-		require.ErrorContains(t, d.node.TryCall(http.MethodPost, "/v1/tokens", restricted, nil), "push_refs requires cluster version 5")
-		for _, input := range []api.TokenRequest{
-			{Access: api.AccessMonitor},
-			{Namespace: namespace, Access: api.AccessRead, ReadNamespaces: []string{"other"}},
-			{Namespace: namespace, Access: api.AccessPush, PushRepos: []string{"other/app"}},
-			{Repo: "other/app", Access: api.AccessWrite, MaxForks: new(int64(1))},
-		} {
-			require.ErrorContains(t, d.node.TryCall(http.MethodPost, "/v1/tokens", input, nil), "requires cluster version 5")
-		}
-		withRefs := api.ForkRequest{Name: "other/fork", Refs: map[string]string{"refs/heads/main": strings.Repeat("1", 40)}}
-		require.ErrorContains(t, d.node.TryCall(http.MethodPost, "/v1/repos/other/app/forks", withRefs, nil), "refs requires cluster version 5")
-		killAfterCheckpoint(d)
-		requireEqualCatalogRecords(t, d.cluster, namespace)
-	}
-	d.restartWithExecutable(released, d.cluster.Nodes...)
-	d.verify(d.cluster.Nodes...)
-
-	restartWithCurrentBinary(d)
-	require.NoError(t, d.runBackupCommand("restore", store, "linear"))
-	var linear api.Repository
-	d.node.Call(http.MethodGet, "/v1/repos/linear/app", nil, &linear)
-	require.Equal(t, api.LandingRebase, linear.Landing)
-}
-
-// The previous release would drop the setting landing, and collect the LFS objects as garbage.
-func TestBackup_withFeaturesOfVersion5IsNotRestoredThroughThePreviousRelease(t *testing.T) {
+// Release 0.4 would drop the setting landing, and collect the LFS objects as garbage.
+func TestBackup_withFeaturesOfVersion5IsNotRestoredThroughVersion4(t *testing.T) {
 	t.Parallel()
 	source := newDataSet(t, testcluster.Start(t, testcluster.Options{NodeCount: 1, ShardCount: 1}))
 	plainStore, store, content := t.TempDir(), t.TempDir(), []byte("content")
@@ -78,7 +25,7 @@ func TestBackup_withFeaturesOfVersion5IsNotRestoredThroughThePreviousRelease(t *
 	require.NoError(t, source.runBackupCommand("create", store))
 	source.cluster.KillAll()
 
-	d := startRelease(t, testcluster.PreviousRelease, testcluster.Options{NodeCount: 1, ShardCount: 1})
+	d := startRelease(t, testcluster.Version4Release, testcluster.Options{NodeCount: 1, ShardCount: 1})
 	require.NoError(t, d.runBackupCommand("restore", plainStore))
 	require.ErrorContains(t, d.runBackupCommand("restore", store), "format version 2")
 	d.node.Command[0] = testcluster.GetExecutable(t) // It selects the command line. The node keeps running.

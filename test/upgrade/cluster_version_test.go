@@ -70,7 +70,7 @@ func TestClusterVersion_newClusterStartsAtSupportedVersion(t *testing.T) {
 	require.EqualValues(t, model.SupportedClusterVersion, status.ClusterVersion)
 	require.EqualValues(t, model.SupportedClusterVersion, status.Nodes[0].SupportedVersion)
 	cluster.KillAll()
-	requireRefusal(t, cluster.Nodes[0], testcluster.GetReleasedExecutable(t, testcluster.PreviousRelease), "has format version 5")
+	requireRefusal(t, cluster.Nodes[0], testcluster.GetReleasedExecutable(t, testcluster.PreviousRelease), "has format version 6")
 }
 
 func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
@@ -87,7 +87,7 @@ func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
 	})
 	d.waitForVersion(model.SupportedClusterVersion)
 
-	const joinError = "the cluster is at version 5, but the release on node n3 supports only version 4"
+	const joinError = "the cluster is at version 6, but the release on node n3 supports only version 5"
 	requireRefusal(t, last, released, joinError)
 	last.RemoveData()
 	requireRefusal(t, last, released, joinError)
@@ -96,12 +96,12 @@ func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
 	last.WaitUntilReady()
 	d.verify(d.cluster.Nodes...)
 	last.Stop()
-	requireRefusal(t, last, released, "has format version 5")
+	requireRefusal(t, last, released, "has format version 6")
 }
 
 func TestEarlyNode_exitsUnchangedBesideAnOlderRelease(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{testcluster.Version1Release, testcluster.Version2Release, testcluster.Version3Release} {
+	for _, release := range []string{testcluster.Version1Release, testcluster.Version2Release, testcluster.Version3Release, testcluster.Version4Release} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			d, owner := startSingleShardCluster(t, release)
@@ -113,7 +113,7 @@ func TestEarlyNode_exitsUnchangedBesideAnOlderRelease(t *testing.T) {
 // The member that is down keeps the previous release from raising the cluster version.
 func TestEarlyNode_exitsUnchangedUntilThePreviousReleaseHasRaisedTheVersion(t *testing.T) {
 	t.Parallel()
-	d := startClusterOfRelease(t, testcluster.Version3Release)
+	d := startClusterOfRelease(t, testcluster.Version4Release)
 	writeSmallPacks(d, "stored")
 	early, last := d.cluster.Nodes[1], d.cluster.Nodes[3]
 	previous := testcluster.GetReleasedExecutable(t, testcluster.PreviousRelease)
@@ -124,7 +124,7 @@ func TestEarlyNode_exitsUnchangedUntilThePreviousReleaseHasRaisedTheVersion(t *t
 		return status.Nodes[last.Index].ReplicaCount == 0 && status.Recovery.Balanced
 	})
 	last.Stop()
-	requireHarmlessRefusal(d, early, "runs at cluster version 3, .*; finish the upgrade")
+	requireHarmlessRefusal(d, early, "runs at cluster version 4, .*; finish the upgrade")
 
 	last.Command[0] = previous
 	last.Start()
@@ -138,7 +138,7 @@ func TestEarlyNode_exitsUnchangedUntilThePreviousReleaseHasRaisedTheVersion(t *t
 // The other nodes are down when the early one starts, so it cannot detect them.
 func TestEarlyNode_staysApartFromOlderNodesThatStartLater(t *testing.T) {
 	t.Parallel()
-	d, early := startSingleShardCluster(t, testcluster.Version3Release)
+	d, early := startSingleShardCluster(t, testcluster.Version4Release)
 	others := d.listOtherNodes(early)
 	d.cluster.KillAll()
 	early.Command[0] = testcluster.GetExecutable(t)
@@ -151,14 +151,14 @@ func TestEarlyNode_staysApartFromOlderNodesThatStartLater(t *testing.T) {
 		})
 	}
 	early.Start()
-	waitForLog(early, "cluster_version=4")
+	waitForLog(early, "cluster_version=5")
 	for _, node := range others {
 		node.Start()
 	}
-	waitForLog(early, "the peer supports only cluster version 3, but this node is at version 4; stop and upgrade the peer")
+	waitForLog(early, "the peer supports only cluster version 4, but this node is at version 5; stop and upgrade the peer")
 	require.Equal(t, http.StatusServiceUnavailable, early.Send(http.MethodGet, "/readyz", nil).StatusCode)
 	for _, node := range others { // After a full outage they wait for every voter.
-		waitForLog(node, "supports only version 3; upgrade that node")
+		waitForLog(node, "supports only version 4; upgrade that node")
 		require.True(t, node.IsRunning())
 	}
 

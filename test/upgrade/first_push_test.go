@@ -8,41 +8,30 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
 
 // Only a repository that is created at cluster version 5 adopts a branch, because an earlier one may have chosen main.
 func TestFirstPush_choosesTheDefaultBranchFromVersion5(t *testing.T) {
 	t.Parallel()
-	runScenarios(t, func(d *dataSet, step string) {
-		source := testcluster.NewWorkTree(t)
-		source.CommitFile("a", nil)
-		expectedBranches := map[string]string{step + "/app": "main"}
-		expectedArchiveStatus := map[string]int{"released": http.StatusBadRequest, "upgraded": http.StatusOK}[step]
-		d.node.CreateWithDefaults(step + "/app")
-		d.node.CreateWithDefaults(step + "/empty")
-		if d.version >= model.ClusterVersion5 {
-			expectedBranches = map[string]string{"upgraded/app": "master", "released/empty": "main", "old-follower/empty": "main"}
-		} else if step != "released" {
-			expectedArchiveStatus = http.StatusServiceUnavailable
-		}
-		for name, expected := range expectedBranches {
-			source.RunGit("push", d.node.GetRemote(name), "main:master")
-			d.checks = append(d.checks, func(node *testcluster.Node) {
-				var repository api.Repository
-				node.Call(http.MethodGet, "/v1/repos/"+name, nil, &repository)
-				require.Equal(t, expected, repository.DefaultBranch, name)
-			})
-		}
-		require.Equal(t, expectedArchiveStatus, d.node.Send(http.MethodGet, "/v1/repos/"+step+"/app/archive?ref=master&prefix=a/", nil).StatusCode)
-	})
+	d := startSingleNode(t, testcluster.Version4Release)
+	d.node.CreateWithDefaults("released/app")
+	restartWithCurrentBinary(d)
+	d.node.CreateWithDefaults("upgraded/app")
+	source := testcluster.NewWorkTree(t)
+	source.CommitFile("a", nil)
+	for name, expected := range map[string]string{"released/app": "main", "upgraded/app": "master"} {
+		source.RunGit("push", d.node.GetRemote(name), "main:master")
+		var repository api.Repository
+		d.node.Call(http.MethodGet, "/v1/repos/"+name, nil, &repository)
+		require.Equal(t, expected, repository.DefaultBranch, name)
+	}
 }
 
 func TestMisleadingRefNames_stayUsableAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
 	const name, path, defaultBranch = "stored/names", "/v1/repos/stored/names", "refs/heads/refs/heads/release"
-	d, _ := startSingleShardCluster(t, testcluster.PreviousRelease)
+	d, _ := startSingleShardCluster(t, testcluster.Version4Release)
 	source := testcluster.NewWorkTree(t)
 	first, second := source.CommitFile("a", nil), source.CommitFile("b", nil)
 	refNames := []string{"refs/heads/HEAD", "refs/tags/-f", "refs/heads/" + first, defaultBranch}

@@ -34,6 +34,9 @@ var version5Formats = []string{
 	"table A", "table S", "table U", "table W", "root id", "adoptions", "landing setting", "LFS setting", "default max_forks", "live index", "verified extent file",
 }
 
+// version6Formats must not be stored before the rise.
+var version6Formats = []string{}
+
 // expectedFormats lists what the data set of each release must contain.
 var expectedFormats = map[string][]string{
 	testcluster.Version1Release: append([]string{"index file"}, version1Formats...),
@@ -42,6 +45,10 @@ var expectedFormats = map[string][]string{
 	}, version1Formats...),
 	testcluster.Version3Release: slices.Concat(version1Formats, version3Formats),
 	testcluster.Version4Release: slices.Concat(version1Formats, version3Formats, version4Formats),
+	// Only release 0.4 wrote removed ids, and an extent file with an id that is not verified.
+	testcluster.Version5Release: slices.DeleteFunc(slices.Concat(version1Formats, version3Formats, version4Formats, version5Formats), func(format string) bool {
+		return format == "removed ids" || format == "extent file with id"
+	}),
 }
 
 // formatSet holds the names of stored formats.

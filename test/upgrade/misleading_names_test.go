@@ -27,7 +27,7 @@ func (d *dataSet) importSource(t *testing.T, source *testcluster.WorkTree, name 
 // Only an earlier release can create these names. Imports, forks and revisions must keep handling them.
 func TestMisleadingRefNames_workInImportsAndForks(t *testing.T) {
 	t.Parallel()
-	d := startRelease(t, testcluster.PreviousRelease, testcluster.Options{ShardCount: 1})
+	d := startRelease(t, testcluster.Version4Release, testcluster.Options{ShardCount: 1})
 	const branch = "refs/heads/release"
 	prefixed := testcluster.NewWorkTree(t, "--initial-branch="+branch)
 	prefixed.CommitFile("a", nil)

@@ -15,6 +15,7 @@ var releaseScenarios = map[string][]func(d *dataSet, namespace string){
 	testcluster.Version2Release: {writeKeptTags},
 	testcluster.Version3Release: {writeKeptTags},
 	testcluster.Version4Release: {writeKeptTags},
+	testcluster.Version5Release: {writeKeptTags},
 }
 
 // version3Scenarios run on the upgraded data, before a crash of all nodes and the loss of a disk.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/api"
 	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
@@ -39,9 +38,9 @@ func runScenarios(t *testing.T, scenarios ...scenario) *dataSet {
 		d.verify(d.cluster.Nodes...)
 		killAfterCheckpoint(d)
 		requireEqualCatalogRecords(t, d.cluster, namespace)
-		if d.version < model.ClusterVersion5 {
+		if d.version < model.ClusterVersion6 {
 			for _, format := range listStoredFormats(t, d.cluster) {
-				require.NotContains(t, version5Formats, format, namespace)
+				require.NotContains(t, version6Formats, format, namespace)
 			}
 		}
 	}
@@ -101,19 +100,9 @@ func restartWithCurrentBinary(d *dataSet) {
 	d.waitForVersion(model.SupportedClusterVersion)
 }
 
-// writeVersion5Formats sends requests that store each of version5Formats if the cluster version allows it.
-func writeVersion5Formats(d *dataSet, namespace string) {
-	d.node.CreateWithDefaults(namespace + "/unwritten")
-	request := api.ForkRequest{Name: namespace + "/large-fork"}
-	if d.version >= model.ClusterVersion5 {
-		request.Landing = api.LandingRebase
-	}
-	d.pushCommit(d.forkRepository(d.repositories["stored/small"], request), largePushBytes)
-}
-
 func TestScenarios_ofVersions4And5(t *testing.T) {
 	t.Parallel()
-	d := runScenarios(t, slices.Concat(version4Scenarios, []scenario{writeVersion5Formats, sendVersion5Requests})...)
+	d := runScenarios(t, append(slices.Clone(version4Scenarios), writeVersion5Formats)...)
 	d.cluster.KillAll()
 	require.Subset(t, listStoredFormats(t, d.cluster), version5Formats)
 }

@@ -171,8 +171,8 @@ func TestMigration_repairsSwappedFilesDespiteKills(t *testing.T) {
 	}
 }
 
-// The previous release gives the right id to whatever a repair has copied.
-func TestMigration_repairsAWrongCopyThatThePreviousReleaseIdentified(t *testing.T) {
+// Release 0.4 gives the right id to whatever a repair has copied.
+func TestMigration_repairsAWrongCopyThatVersion4Identified(t *testing.T) {
 	t.Parallel()
 	d := startRelease(t, testcluster.Version3Release, testcluster.Options{ShardCount: 1})
 	twins := writeTwins(d)
@@ -180,7 +180,7 @@ func TestMigration_repairsAWrongCopyThatThePreviousReleaseIdentified(t *testing.
 	for _, node := range d.cluster.Nodes[1:] {
 		twins.swap(t, node, 0)
 	}
-	d.restartWithExecutable(testcluster.GetReleasedExecutable(t, testcluster.PreviousRelease), d.cluster.Nodes...)
+	d.restartWithExecutable(testcluster.GetReleasedExecutable(t, testcluster.Version4Release), d.cluster.Nodes...)
 	d.waitForVersion(model.ClusterVersion4)
 	emptyNode(d.cluster, d.node)
 	copied := readFile(t, filepath.Join(d.node.DataDirectory, twins[0][0]))
@@ -220,7 +220,7 @@ func (d *dataSet) waitForVerifiedFiles() {
 }
 
 // Each file names the extent that it is stored as, so moving one to its proper name would make it look damaged.
-func TestMigration_repairsSwappedFilesThatThePreviousReleaseIdentifiedOnEveryNode(t *testing.T) {
+func TestMigration_repairsSwappedFilesThatVersion4IdentifiedOnEveryNode(t *testing.T) {
 	t.Parallel()
 	d := startRelease(t, testcluster.Version3Release, testcluster.Options{ShardCount: 1})
 	twins := writeTwins(d)
@@ -228,7 +228,7 @@ func TestMigration_repairsSwappedFilesThatThePreviousReleaseIdentifiedOnEveryNod
 	for _, node := range d.cluster.Nodes {
 		twins.swap(t, node, 0)
 	}
-	d.restartWithExecutable(testcluster.GetReleasedExecutable(t, testcluster.PreviousRelease), d.cluster.Nodes...)
+	d.restartWithExecutable(testcluster.GetReleasedExecutable(t, testcluster.Version4Release), d.cluster.Nodes...)
 	d.waitForVersion(model.ClusterVersion4)
 	for _, node := range d.cluster.Nodes {
 		emptyNode(d.cluster, node)
@@ -241,7 +241,7 @@ func TestMigration_repairsSwappedFilesThatThePreviousReleaseIdentifiedOnEveryNod
 func TestMigration_endsNoWorkerThatHasMappedAnIndex(t *testing.T) {
 	t.Parallel()
 	const fileCount = 3000 // Their index is not inline.
-	d, owner := startSingleShardCluster(t, testcluster.PreviousRelease)
+	d, owner := startSingleShardCluster(t, testcluster.Version4Release)
 	target := d.createRepository("team/app", "sha1")
 	for index := range fileCount {
 		content := testcluster.GenerateBytes(uint64(index), 2*largePushBytes/fileCount)

@@ -27,6 +27,7 @@ const (
 var releaseVersions = map[string]model.ClusterVersion{
 	testcluster.Version1Release: model.ClusterVersion1, testcluster.Version2Release: model.ClusterVersion2,
 	testcluster.Version3Release: model.ClusterVersion3, testcluster.Version4Release: model.ClusterVersion4,
+	testcluster.Version5Release: model.ClusterVersion5,
 }
 
 func startRelease(t *testing.T, release string, options testcluster.Options) *dataSet {
@@ -69,6 +70,9 @@ func writeDataSet(t *testing.T, release string) *dataSet {
 		for _, writeScenario := range version4Scenarios {
 			writeScenario(d, "version4")
 		}
+	}
+	if d.version >= model.ClusterVersion5 {
+		writeVersion5Formats(d, "version5")
 	}
 	journaled := d.createRepository("stored/journaled", "sha1")
 	var previousSizes []int64

@@ -53,7 +53,7 @@ func (d *dataSet) waitForZeroUsage(namespaces ...string) {
 func TestUpgrade_countsAndDeletesALargeNamespaceOfTheRelease(t *testing.T) {
 	t.Parallel()
 	const unprotectedCount = api.MaxPageSize + 1
-	d := startRelease(t, testcluster.PreviousRelease, testcluster.Options{NodeCount: 1, ShardCount: 1})
+	d := startRelease(t, testcluster.Version4Release, testcluster.Options{NodeCount: 1, ShardCount: 1})
 	d.node.Call(http.MethodPost, "/v1/repos", api.CreateRequest{Name: "team/protected", DenyForcePush: true}, nil)
 	var creations errgroup.Group
 	creations.SetLimit(16)

@@ -15,42 +15,34 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// sendVersion5Requests expects an upgraded gateway to refuse, before the rise, what an owner of the release would ignore.
-func sendVersion5Requests(d *dataSet, namespace string) {
-	if d.node.Command[0] != testcluster.GetExecutable(d.t) {
-		return
-	}
-	target := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/gated"})
-	path, commit, content := "/v1/repos/"+target.Name, target.RunGit("rev-parse", "main"), []byte("content")
-	requireGate := func(description string, err error) {
-		if d.version < model.ClusterVersion5 {
-			require.ErrorContains(d.t, err, "cluster version 5", description)
-		} else {
-			require.NoError(d.t, err, description)
-		}
-	}
-	for _, sent := range []request{
-		{method: http.MethodGet, path: path + "/commits?base=v1"},
-		{method: http.MethodGet, path: path + "/diff?base=v1&path=text"},
-		{method: http.MethodGet, path: path + "/compare?base=v1&merge_base=true"},
-		{method: http.MethodGet, path: path + "/archive?prefix=package/"},
-		{method: http.MethodGet, path: path + "/raw?path=text&lfs=true"},
-		{method: http.MethodPost, path: path + "/prewarm", body: api.PrewarmRequest{Commits: []string{commit}}},
-		{method: http.MethodPut, path: path + "/labels/run", body: map[string]string{"value": "1"}},
-		{method: http.MethodPatch, path: path, body: api.UpdateRequest{RequireLFSObjects: new(false)}},
-		{method: http.MethodPost, path: "/v1/cluster/nodes/" + d.node.ID + "/maintenance?duration_seconds=0"},
-	} {
-		requireGate(sent.path, d.node.TryCall(sent.method, sent.path, sent.body, nil))
-	}
-	requireGate("LFS upload", d.node.TryUploadLFSObject(target.Name, testcluster.NewLFSPointer(content), content))
-	if d.version < model.ClusterVersion5 { // After the rise, the response would not end.
-		requireGate("feed partition", d.node.TryCall(http.MethodGet, "/v1/namespaces/"+namespace+"/events?partition=0/2", nil, nil))
-	}
+// writeVersion5Formats sends the requests that store each of version5Formats.
+func writeVersion5Formats(d *dataSet, namespace string) {
+	d.node.CreateWithDefaults(namespace + "/unwritten")
+	target := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/large-fork", Landing: api.LandingRebase})
+	d.pushCommit(target, largePushBytes)
+	content := []byte("content of " + target.Name)
+	pointer := testcluster.NewLFSPointer(content)
+	require.NoError(d.t, d.node.TryUploadLFSObject(target.Name, pointer, content))
+	target.CommitFile("model.bin", fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", pointer.OID, pointer.Size))
+	d.pushRefs(target)
+	d.node.Call(http.MethodPut, "/v1/repos/"+target.Name+"/labels/run", map[string]string{"value": "1"}, nil)
+	d.checks = append(d.checks, func(node *testcluster.Node) {
+		downloaded, err := node.TryDownloadLFSObject(target.Name, pointer)
+		require.NoError(d.t, err)
+		require.Equal(d.t, content, downloaded)
+		var stored api.Repository
+		node.Call(http.MethodGet, "/v1/repos/"+target.Name, nil, &stored)
+		require.Equal(d.t, api.LandingRebase, stored.Landing)
+		require.EqualValues(d.t, map[string]string{"run": "1"}, stored.Labels)
+	})
 }
 
 func TestUpgrade_featuresOfVersion5CoverEarlierData(t *testing.T) {
 	t.Parallel()
-	for release := range releaseVersions {
+	for release, version := range releaseVersions {
+		if version >= model.ClusterVersion5 {
+			continue
+		}
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			d := startRelease(t, release, testcluster.Options{NodeCount: 1, ShardCount: 1})

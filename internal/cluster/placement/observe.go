@@ -113,7 +113,7 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 
 // omitUnappliedChanges takes back the changes of the map that the described node has not received.
 func (o *observation) omitUnappliedChanges(node *plan.Node, described *description) {
-	// A failed node may be unable to store the version, and must not make a rollback look possible.
+	// A failed node may not receive the map, and must not make a rollback look possible.
 	if node.Liveness == plan.Live && !node.Removed {
 		o.clusterVersion = min(o.clusterVersion, described.CallerInfo.ClusterVersion)
 	}
@@ -171,6 +171,8 @@ func (s *Service) handleDescribe(context.Context, *empty) (*description, error) 
 func (s *Service) describeNode() *description {
 	view := s.getMap()
 	described := &description{CallerInfo: s.getCallerInfo(), IsReady: s.IsReady(), ShardCount: len(view.Shards), HasReachedSeed: s.hasReachedSeed.Load()}
+	// A node that cannot store the version of its map refuses its clients, and must not make a rollback look possible.
+	described.CallerInfo.ClusterVersion = max(described.CallerInfo.ClusterVersion, view.ClusterVersion)
 	described.Retirements, described.Resources = view.Retirements, s.getResources()
 	described.Reachable, described.Unreachable = s.classifyPeers()
 	for shard, group := range s.iterateGroups {

@@ -16,6 +16,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/status"
 )
 
 // dataFormat is the content of format.json in the data directory.
@@ -30,6 +31,8 @@ type Gate struct {
 	// mutex serializes writes of the file.
 	mutex   sync.Mutex
 	version atomic.Uint32
+	// failure is set from a failed write of the file until one succeeds.
+	failure atomic.Pointer[status.Error]
 }
 
 // Open verifies the version and name in a data directory, and writes nothing. Another node's
@@ -86,8 +89,20 @@ func (g *Gate) storeVersion(version model.ClusterVersion) error {
 		return err
 	}
 	if err := durable.WriteFile(g.path, data); err != nil {
+		message := fmt.Sprintf("node %s cannot store cluster version %d", g.nodeName, version)
+		g.failure.Store(&status.Error{Code: status.Unavailable, Message: message, IsNodeFault: true})
 		return fmt.Errorf("store cluster version %d: %w", version, err)
 	}
 	g.version.Store(uint32(version))
+	g.failure.Store(nil)
+	return nil
+}
+
+// CheckVersionStored fails while the cluster is at a version that the node could not store. The node must then refuse
+// its clients, because it would serve them by other rules than its peers.
+func (g *Gate) CheckVersionStored() error {
+	if failure := g.failure.Load(); failure != nil {
+		return new(*failure)
+	}
 	return nil
 }
