@@ -3,6 +3,8 @@ package test
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"strconv"
 	"testing"
 
@@ -31,7 +33,7 @@ func countCommits(t *testing.T, workTree *testcluster.WorkTree, revision string)
 	return count
 }
 
-func TestFetch_shallowCloneStaysShallowAfterTheLandingOfAnOlderClone(t *testing.T) {
+func TestFetch_shallowCloneGetsTheHistoryBehindTheLandingOfAnOlderClone(t *testing.T) {
 	t.Parallel()
 	const name = "team/app"
 	installation := findClientInstallation(t)
@@ -52,9 +54,7 @@ func TestFetch_shallowCloneStaysShallowAfterTheLandingOfAnOlderClone(t *testing.
 		client.runOperation(t, "fetch", node.GetRemote(name))
 		client.RunGit("fsck", "--full")
 		client.RunGit("cat-file", "-e", "origin/main:older")
-		if client.name == "system-git" || client.name == "newest-git" {
-			require.Equal(t, 6, countCommits(t, client.WorkTree, "origin/main"), client.name)
-		}
+		require.Equal(t, shallowPullHistoryLength, countCommits(t, client.WorkTree, "origin/main^2^"), client.name)
 	}
 }
 
@@ -81,9 +81,82 @@ func TestFetch_shallowAgentsThatPullAndLandKeepValidClones(t *testing.T) {
 		agent.RunGit("pull", "--ff-only")
 		agent.RunGit("fsck", "--full")
 		require.Equal(t, complete.RunGit("rev-parse", "HEAD"), agent.RunGit("rev-parse", "HEAD"))
-		require.Less(t, countCommits(t, agent, "HEAD"), shallowPullHistoryLength/2)
-		agent.RunGit("fetch", "--unshallow")
+		agent.RunGit("fetch", "--depth=2147483647") // Unlike --unshallow, it accepts a complete clone.
 		agent.RunGit("fsck", "--full")
 		require.Equal(t, countCommits(t, complete, "HEAD"), countCommits(t, agent, "HEAD"))
 	}
+}
+
+// landBehindBoundary returns a depth-1 clone whose commit of the file "reverted" has landed and was reverted. After
+// that, a clone from before its boundary has landed.
+func landBehindBoundary(t *testing.T) (agent *testcluster.WorkTree, remote string) {
+	const name = "team/app"
+	node, upstream := startLongHistory(t, name)
+	remote = node.GetRemote(name)
+	older := testcluster.CloneWorkTree(t, remote, "--depth=1")
+	upstream.AddCommits(3, 1, 20)
+	upstream.RunGit("push", remote, "main")
+	agent = testcluster.CloneWorkTree(t, remote, "--depth=1")
+	agent.CommitFile("reverted", []byte("reverted"))
+	agent.RunGit("push", "origin", "HEAD:refs/land/main")
+	reverter := testcluster.CloneWorkTree(t, remote)
+	reverter.RunGit("revert", "--no-edit", "HEAD")
+	reverter.RunGit("push")
+	older.CommitFile("older", nil)
+	older.RunGit("push", "origin", "HEAD:refs/land/main")
+	return agent, remote
+}
+
+func TestFetch_shallowPullWithRebaseKeepsARevert(t *testing.T) {
+	t.Parallel()
+	for name, program := range map[string]string{"system-git": "git", "newest-git": findClientInstallation(t) + "/conda/bin/git"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			agent, remote := landBehindBoundary(t)
+			agent.CommitFile("later", nil)
+			pull := exec.CommandContext(t.Context(), program, "-c", "user.name=Test", "-c", "user.email=test@example.com", "pull", "--rebase")
+			pull.Dir, pull.Env = agent.Directory, []string{"PATH=" + os.Getenv("PATH"), "GIT_CONFIG_NOSYSTEM=1"}
+			output, err := pull.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			require.NotContains(t, string(output), "error:")
+			agent.RunGit("push", "origin", "HEAD:refs/land/main")
+			require.Equal(t, "later\nolder", testcluster.CloneWorkTree(t, remote).RunGit("ls-files", "later", "older", "reverted"))
+		})
+	}
+}
+
+// These are the commands of docs/merging.md.
+func TestFetch_shallowCloneStaysShallowIfItFetchesWithADepthAfterLanding(t *testing.T) {
+	t.Parallel()
+	agent, _ := landBehindBoundary(t)
+	for _, path := range []string{"later", "latest"} {
+		agent.CommitFile(path, nil)
+		agent.RunGit("push", "origin", "HEAD:refs/land/main")
+		agent.RunGit("fetch", "--depth", "1")
+		agent.RunGit("reset", "--keep", "origin/main")
+		require.Equal(t, 1, countCommits(t, agent, "HEAD"))
+	}
+	require.Equal(t, "later\nlatest\nolder", agent.RunGit("ls-files", "later", "latest", "older", "reverted"))
+}
+
+func TestFetch_withoutADepthTruncatesNoOtherBranch(t *testing.T) {
+	t.Parallel()
+	const name = "team/app"
+	node, upstream := startLongHistory(t, name)
+	remote := node.GetRemote(name)
+	older := testcluster.CloneWorkTree(t, remote, "--depth=1")
+	upstream.AddCommits(3, 1, 20)
+	upstream.RunGit("push", remote, "main:refs/heads/release")
+	upstream.AddCommits(3, 1, 20)
+	upstream.RunGit("push", remote, "main")
+	client := testcluster.CloneWorkTree(t, remote, "--depth=1")
+	client.RunGit("fetch", "origin", "release:release")
+	for index := range 20 { // The first round of haves then lacks the branch.
+		client.CommitFile("local", []byte{byte(index)})
+	}
+	expectedCount := countCommits(t, client, "release")
+	older.CommitFile("older", nil)
+	older.RunGit("push", "origin", "HEAD:refs/land/main")
+	client.RunGit("fetch")
+	require.Equal(t, expectedCount, countCommits(t, client, "release"))
 }

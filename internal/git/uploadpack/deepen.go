@@ -11,9 +11,16 @@ import (
 	"gitfleet/internal/model"
 )
 
-// deepenHistory writes the shallow and unshallow lines of cut and extends e.commits to match.
+// deepenHistory answers a deepen request with shallow and unshallow lines, and extends e.commits to match.
 // The lines have no final newline, which libgit2 would reject.
-func (e *exchange) deepenHistory(cut *revwalk.Cut) (err error) {
+//
+// No other request may move the boundary: `git pull` keeps the old one while its child process fetches, and a client
+// can have history that its haves do not show. See journal/bugs/unrequested-shallow-boundary.md.
+func (e *exchange) deepenHistory() error {
+	cut, err := e.computeCut()
+	if err != nil {
+		return err
+	}
 	// An unshallowed commit stays a graft, because the client does not have its parents yet.
 	for commit := range cut.Boundary.All() {
 		if e.commits.Grafts.Add(commit) {
@@ -35,10 +42,6 @@ func (e *exchange) deepenHistory(cut *revwalk.Cut) (err error) {
 
 func (e *exchange) computeCut() (cut revwalk.Cut, err error) {
 	switch deepen := &e.request.Deepen; {
-	case !deepen.IsRequested() && e.isFromGit:
-		return e.walker.CutAtBypass(&e.commits)
-	case !deepen.IsRequested():
-		return cut, nil // dulwich fails on shallow lines that it has not asked for.
 	case deepen.Depth == protocol.InfiniteDepth:
 		cut.Interior.AddAll(&e.commits.Grafts)
 		return cut, nil

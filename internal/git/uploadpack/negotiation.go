@@ -21,11 +21,7 @@ func (e *exchange) negotiate() (sendsPack bool, err error) {
 func (e *exchange) negotiateV0() (sendsPack bool, err error) {
 	wants, common := e.commits.Include, e.commits.Exclude
 	if e.request.Deepen.IsRequested() {
-		cut, err := e.computeCut()
-		if err == nil {
-			err = e.deepenHistory(&cut)
-		}
-		if err != nil {
+		if err := e.deepenHistory(); err != nil {
 			return false, err
 		}
 		e.response.Prefix = pktline.AppendFlush(e.response.Prefix)
@@ -89,13 +85,9 @@ func (e *exchange) negotiateV2() (sendsPack bool, err error) {
 		e.appendLine("ready")
 		e.response.Prefix = pktline.AppendDelimiter(e.response.Prefix)
 	}
-	cut, err := e.computeCut()
-	if err != nil {
-		return false, err
-	}
-	if e.request.Deepen.IsRequested() || cut.Interior.Len() > 0 {
+	if e.request.Deepen.IsRequested() {
 		e.appendLine("shallow-info")
-		if err := e.deepenHistory(&cut); err != nil {
+		if err := e.deepenHistory(); err != nil {
 			return false, err
 		}
 		e.response.Prefix = pktline.AppendDelimiter(e.response.Prefix)

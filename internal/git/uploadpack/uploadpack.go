@@ -66,8 +66,6 @@ type Request struct {
 	ProtocolV2 bool
 	// OmitsPack ends the response before any object is selected.
 	OmitsPack bool
-	// IsFromGit is set if the client is git itself, and no other implementation.
-	IsFromGit bool
 }
 
 // Response is Prefix verbatim, followed by a pack if Plan is set.
@@ -102,8 +100,6 @@ type exchange struct {
 	common []object.ID
 	// isKnownReady is set if every want is known to reach one of them.
 	isKnownReady bool
-	// isFromGit is that of the Request.
-	isFromGit bool
 	// commits includes the wants and excludes the known haves.
 	commits revwalk.Range
 	// wantedTags and wantedObjects hold the wants, and targets of wanted tags, that are not commits.
@@ -129,7 +125,7 @@ func Serve(repository Repository, environment Environment, request Request) (Res
 	if len(request.Body) <= maxPooledRequestBytes {
 		defer e.release()
 	}
-	e.Repository, e.environment, e.isFromGit = repository, environment, request.IsFromGit
+	e.Repository, e.environment = repository, environment
 	e.walker = revwalk.NewWalker(repository.Store, environment.CheckCost)
 	e.response.Prefix = make([]byte, 0, usualPrefixBytes)
 	err := e.serveRequest(request)
@@ -161,7 +157,7 @@ func (e *exchange) serveRequest(request Request) error {
 
 func (e *exchange) release() {
 	e.Repository, e.environment, e.walker, e.response = Repository{}, nil, nil, Response{}
-	e.common, e.isKnownReady, e.isFromGit = e.common[:0], false, false
+	e.common, e.isKnownReady = e.common[:0], false
 	e.selection.RecordCounterpart, e.encoder = nil, objectEncoder{}
 	e.commits.Include, e.commits.Exclude = e.commits.Include[:0], e.commits.Exclude[:0]
 	for _, set := range [...]*revwalk.Set{&e.commits.Grafts, &e.wantedTags, &e.wantedObjects, &e.selection.Objects, &e.selection.Bases} {

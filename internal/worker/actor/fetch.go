@@ -54,7 +54,7 @@ func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*acto
 		Refs:           &view.Refs,
 		DefaultBranch:  request.Repo.DefaultBranch,
 		RebuiltEntries: h.derived.rebuiltEntries,
-	}, environment, uploadpack.Request{Body: request.Body, ProtocolV2: request.ProtocolV2, OmitsPack: request.OmitsPack, IsFromGit: request.IsFromGit})
+	}, environment, uploadpack.Request{Body: request.Body, ProtocolV2: request.ProtocolV2, OmitsPack: request.OmitsPack})
 	if err != nil {
 		return nil, err
 	}

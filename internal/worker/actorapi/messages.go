@@ -57,8 +57,6 @@ type FetchRequest struct {
 	// OmitsPack ends the response before any object is selected. Its SideBand then says
 	// whether a pack in side-band frames would follow.
 	OmitsPack bool `msg:",omitempty"`
-	// IsFromGit is set if the client is git itself, and no other implementation.
-	IsFromGit bool `msg:"g,omitempty"`
 	// ResumedVersion, unless it is nil, is the FetchResponse.Version of an earlier answer, which the plan has to repeat.
 	ResumedVersion *FetchVersion `msg:",omitempty"`
 }

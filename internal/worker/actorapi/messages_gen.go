@@ -1205,20 +1205,16 @@ func (z *EventsResponse) Msgsize() (s int) {
 func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.OmitsPack == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.IsFromGit == false {
-		zb0001Len--
-		zb0001Mask |= 0x10
-	}
 	if z.ResumedVersion == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1244,11 +1240,6 @@ func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.OmitsPack)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "g"
-			o = append(o, 0xa1, 0x67)
-			o = msgp.AppendBool(o, z.IsFromGit)
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "ResumedVersion"
 			o = append(o, 0xae, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			if z.ResumedVersion == nil {
@@ -1313,12 +1304,6 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OmitsPack")
 				return
 			}
-		case "g":
-			z.IsFromGit, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsFromGit")
-				return
-			}
 		case "ResumedVersion":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1379,7 +1364,7 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 10 + msgp.BoolSize + 2 + msgp.BoolSize + 15
+	s = 1 + 5 + z.Repo.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 10 + msgp.BoolSize + 15
 	if z.ResumedVersion == nil {
 		s += msgp.NilSize
 	} else {

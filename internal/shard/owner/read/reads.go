@@ -139,7 +139,7 @@ func (l Leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 	if err != nil {
 		return nil, err
 	}
-	request := &actorapi.FetchRequest{Repo: l.GetCurrentState(repository), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack, IsFromGit: call.IsFromGit}
+	request := &actorapi.FetchRequest{Repo: l.GetCurrentState(repository), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack}
 	if call.ProtocolV2 && protocol.IsListRefsRequest(call.Body) {
 		if err := l.checkTurn(&call.Target, false); err != nil {
 			return nil, err
