@@ -21,6 +21,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [No reachability bitmaps](design/bitmaps.md)
 - [Borrowed stamps: pushes that post to the first URL after a redirect](design/borrowed-stamps.md)
 - [Work that grew with a shard, a parent's pins or a history](design/bounded-apply.md)
+- [Requests that visit all shards are charged, bounded and ended by a final error](design/broadcast-admission.md)
 - [Requests that touch every shard](design/broadcasts.md)
 - [Where requests wait beside busy neighbours](design/busy-neighbours.md)
 - [Busy repositories](design/busy-repositories.md)
@@ -206,6 +207,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Large pushes to forks stopped the small pushes of their busy parent](bugs/batches-behind-large-pushes.md)
 - [A blank or repeated input lifted a limit](bugs/blank-input.md)
 - [Blocked log output hung a ready node](bugs/blocked-log-output.md)
+- [One read token could stop the cluster, even after its revocation](bugs/broadcasts-stop-cluster.md)
 - [A flaky test of busy repositories](bugs/busy-repositories-test.md)
 - [Idle cache files filled a low disk](bugs/cache-on-low-disk.md)
 - [Every collection of a repository failed until a restart](bugs/cached-pack-of-abandoned-rewrite.md)
@@ -470,6 +472,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A reverted deletion landed again after a rename](bugs/reverted-deletion-after-rename.md)
 - [A merge after the revert of a revert was refused](bugs/reverted-revert-refused.md)
 - [A running collection outlasted the revocation of its token](bugs/revocation-during-collection.md)
+- [A partial revocation had two audit records](bugs/revocation-with-two-audit-records.md)
 - [A new landing gets an unknown outcome if its branch is rewound during the push](bugs/rewound-landing-outcome.md)
 - [A salvage trusted versions that no record described](bugs/salvage-inferred-versions.md)
 - [`search` could not find a carriage return](bugs/search-carriage-return.md)

@@ -22,6 +22,9 @@ func (s *Server) listAuditRecords(c *call) error {
 	if err := cmp.Or(markInvalid(limitError), cursorError); err != nil {
 		return err
 	}
+	if err := s.admitBroadcastRead(c, limit+2*s.config.Directory.GetShardCount()); err != nil { // A page visits each shard twice.
+		return err
+	}
 	listed, err := s.backend.ReadAuditLog(c.ctx, shardapi.ReadAuditCall{Namespace: c.Subject, Token: c.Claims.ID, After: after, Limit: limit})
 	if err != nil {
 		return err

@@ -67,21 +67,26 @@ func (c *call) addAuditRecord(target shardapi.Target) shardapi.Target {
 // outlasts a crash of this node, and one with the outcome after it. Neither may prevent the operation,
 // which can be the one that makes the shards available.
 func (s *Server) auditOperation(c *call, operation func() error) error {
-	s.appendAuditRecord(c, model.ClusterAuditLog, model.AuditStarted)
+	s.appendAuditRecord(c, model.AuditStarted)
 	err := operation()
-	s.appendAuditRecord(c, model.ClusterAuditLog, classifyOutcome(err))
+	s.appendAuditRecord(c, classifyOutcome(err))
 	return err
 }
 
-// appendAuditRecord stores a record of the call in any shard. After auditWaitTimeout it continues in the background.
-func (s *Server) appendAuditRecord(c *call, namespace string, outcome model.AuditOutcome) {
-	record := c.newAuditRecord(namespace)
+// appendAuditRecord stores a record of the call in any shard.
+func (s *Server) appendAuditRecord(c *call, outcome model.AuditOutcome) {
+	record := c.newAuditRecord(model.ClusterAuditLog)
 	record.Outcome = outcome
-	finished := wait.NewSignal()
+	s.storeAuditRecord(c, outcome, func(ctx context.Context) error { return s.backend.AppendAuditRecord(ctx, record) })
+}
+
+// storeAuditRecord runs store, which continues in the background after auditWaitTimeout.
+func (s *Server) storeAuditRecord(c *call, outcome model.AuditOutcome, store func(context.Context) error) {
+	requestID, finished := c.id, wait.NewSignal()
 	go func() {
 		defer finished.Notify()
-		if err := s.backend.AppendAuditRecord(s.running, record); err != nil {
-			slog.Warn("an audit record may not be stored", "request_id", record.RequestID, "outcome", outcome.String(), "error", err)
+		if err := store(s.running); err != nil {
+			slog.Warn("an audit record may not be stored", "request_id", requestID, "outcome", outcome.String(), "error", err)
 		}
 	}()
 	finished.WaitWithTimeout(context.Background(), auditWaitTimeout)

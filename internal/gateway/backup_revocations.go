@@ -32,6 +32,11 @@ func (c *backupCall) restoreRevocations() ([]byte, error) {
 	if err := c.checkRevocations(&request); err != nil {
 		return nil, err
 	}
+	chargeEntries, err := c.server.admitBroadcastWrite(c.call)
+	if err != nil {
+		return nil, err
+	}
+	defer chargeEntries()
 	c.input = map[string]int{"token_count": len(request.Tokens)}
 	return nil, c.server.auditOperation(c.call, func() error { return c.revokeInEachShard(request.Tokens) })
 }

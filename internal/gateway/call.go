@@ -84,7 +84,7 @@ func (s *Server) serveRoute(c *call, route *route) error {
 		return s.git.PaceError(c.ctx, err)
 	}
 	defer c.Release()
-	if err := c.Admit(c.ctx, gitservice.Load{SharedCost: s.estimateCost(c)}); err != nil {
+	if err := c.Admit(c.ctx, gitservice.Load{SharedCost: estimateCost(c)}); err != nil {
 		return err
 	}
 	if err := c.refuseBodyFields(); err != nil {

@@ -51,7 +51,7 @@ func (s *Server) listRepositories(c *call) error {
 	if err := cmp.Or(flagErr, s.checkLabelFilter(c.query["label"])); err != nil {
 		return err
 	}
-	listed, err := s.backend.List(c.ctx, shardapi.ListRequest{
+	listed, err := s.listShards(c, shardapi.ListRequest{
 		Token: c.Claims.ID, TokenFamily: c.Claims.Family, Prefix: prefix, AfterName: afterName, Limit: limit + 1, Labels: c.query["label"], AllowsIncomplete: allowsIncomplete,
 	})
 	if err != nil {
@@ -84,7 +84,7 @@ func (s *Server) checkLabelFilter(labels []string) error {
 }
 
 func (s *Server) getNamespaceUsage(c *call) error {
-	usage, err := s.backend.GetUsage(c.ctx, &shardapi.UsageCall{Namespace: c.Subject, Token: c.Claims.ID, TokenFamily: c.Claims.Family})
+	usage, err := s.readUsage(c, false)
 	if err != nil {
 		return err
 	}
@@ -154,12 +154,15 @@ func (s *Server) planFirstDeletion(c *call, isForced bool) (deletionPlan, error)
 	if err != nil || !plan.HasMore {
 		return plan, err
 	}
-	usage, err := s.backend.GetUsage(c.ctx, &shardapi.UsageCall{Namespace: c.Subject, Token: c.Claims.ID, TokenFamily: c.Claims.Family, ListsPositions: true})
+	usage, err := s.readUsage(c, true)
 	return deletionPlan{Positions: usage.Positions, JobKey: model.NewTokenID(model.SystemShard)}, err
 }
 
 // runDeletionJobs fails only if it knows of no deletion. A shard that has failed may have deleted some.
 func (s *Server) runDeletionJobs(c *call, plan deletionPlan, template shardapi.ChangeCall) (api.NamespaceDeletion, error) {
+	if err := s.admitBroadcastRead(c, len(plan.Positions)); err != nil { // The owners charge the deletions.
+		return api.NamespaceDeletion{}, err
+	}
 	job := &shardapi.DeletionCall{
 		Key: plan.JobKey, Namespace: c.Subject, Positions: plan.Positions,
 		Target: c.addAuditRecord(c.Claims.NewTarget(c.Subject + "/")), Purges: template.Purges, SkipsProtected: template.SkipsProtected,
@@ -175,7 +178,7 @@ func (s *Server) planDeletion(c *call, isForced bool) (deletionPlan, error) {
 	plan := deletionPlan{Repositories: map[string]model.RepoID{}}
 	request := shardapi.ListRequest{Token: c.Claims.ID, Prefix: c.Subject + "/", Limit: api.MaxPageSize + 1}
 	for {
-		listed, err := s.backend.List(c.ctx, request)
+		listed, err := s.listShards(c, request)
 		if err != nil {
 			return plan, err
 		}

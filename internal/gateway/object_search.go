@@ -32,7 +32,7 @@ func (s *Server) searchObjects(c *call) error {
 	if cursor != "" && (!isKnownVersion || api.ValidateName(afterName) != nil || !strings.HasPrefix(afterName, prefix)) {
 		return status.Errorf(status.Invalid, "cursor %.220q is not a next_cursor of this endpoint", cursor)
 	}
-	listed, err := s.backend.List(c.ctx, shardapi.ListRequest{
+	listed, err := s.listShards(c, shardapi.ListRequest{
 		Token: c.Claims.ID, TokenFamily: c.Claims.Family, Prefix: prefix, AfterName: afterName, Limit: limit + 1, IncludesRestorable: true,
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"net/http"
 	"time"
 
@@ -184,15 +185,29 @@ func (s *Server) revokeToken(c *call) error {
 		return status.Errorf(status.Invalid, "the admin token cannot be revoked; replace it with `gitfleet secret rotate --admin-token-only`")
 	}
 	expiresAt += maxClockSkew.Milliseconds()
-	namespace := model.GetNamespace(c.Claims.Subject) // That of the admin token is model.ClusterAuditLog.
+	return c.sendEmpty(http.StatusNoContent, s.sendRevocation(c, id, expiresAt, keepsDerived))
+}
+
+func (s *Server) sendRevocation(c *call, id model.TokenID, expiresAt int64, keepsDerived bool) error {
+	if id.Shard() == model.SystemShard {
+		chargeEntries, err := s.admitBroadcastWrite(c)
+		if err != nil {
+			return err
+		}
+		defer chargeEntries()
+	}
+	var caller *shardapi.RevokingToken
+	if id == c.Claims.ID {
+		caller = &shardapi.RevokingToken{Family: c.Claims.Family, MayHaveDerived: c.Claims.CheckPermission(auth.Fork) == nil}
+	}
+	revoke := s.backend.RevokeTokenAndDerived
 	if keepsDerived {
-		err = s.backend.RevokeToken(c.ctx, id, expiresAt, c.newAuditRecord(namespace))
-	} else {
-		err = s.backend.RevokeTokenAndDerived(c.ctx, id, expiresAt, id == c.Claims.ID, c.newAuditRecord(namespace))
+		revoke = s.backend.RevokeToken
 	}
-	if classifyOutcome(err) == model.AuditUnknown && id.Shard() == model.SystemShard {
-		// The shard that stores the record may be the only one that has not revoked the token.
-		s.appendAuditRecord(c, namespace, model.AuditUnknown)
+	// The namespace of the admin token is model.ClusterAuditLog.
+	err := revoke(c.ctx, id, expiresAt, caller, c.newAuditRecord(model.GetNamespace(c.Claims.Subject)))
+	if pending, isPending := errors.AsType[*shardapi.PendingAuditError](err); isPending {
+		s.storeAuditRecord(c, model.AuditUnknown, pending.StoreRecord)
 	}
-	return c.sendEmpty(http.StatusNoContent, err)
+	return err
 }

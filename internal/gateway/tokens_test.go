@@ -48,13 +48,13 @@ type revocationBackend struct {
 	expiresAt int64
 }
 
-func (b *revocationBackend) RevokeToken(_ context.Context, _ model.TokenID, expiresAt int64, _ *model.AuditRecord) error {
+func (b *revocationBackend) RevokeToken(_ context.Context, _ model.TokenID, expiresAt int64, _ *shardapi.RevokingToken, _ *model.AuditRecord) error {
 	b.expiresAt = expiresAt
 	return nil
 }
 
-func (b *revocationBackend) RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, _ bool, _ *model.AuditRecord) error {
-	return b.RevokeToken(ctx, token, expiresAt, nil)
+func (b *revocationBackend) RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, _ *shardapi.RevokingToken, _ *model.AuditRecord) error {
+	return b.RevokeToken(ctx, token, expiresAt, nil, nil)
 }
 
 func (b *revocationBackend) PutIdempotencyRecord(_ context.Context, _ shardapi.Target, _ model.Idempotency, record []byte) ([]byte, error) {

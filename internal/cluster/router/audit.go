@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
 )
 
@@ -93,9 +94,8 @@ func (r *Router) AppendAuditRecord(ctx context.Context, record *model.AuditRecor
 		_, err := Call(probeCtx, r, shardapi.ReadAudit, &shardapi.ReadAuditCall{Shards: []model.ShardID{call.Shard}})
 		cancel()
 		for mustRepeat := err == nil; mustRepeat; {
-			var mayBeApplied bool
-			_, mayBeApplied, err = callRepeatableWrite(ctx, r, shardapi.AppendAudit, call)
-			isBound = isBound || mayBeApplied
+			_, err = callRepeatableWrite(ctx, r, shardapi.AppendAudit, call)
+			isBound = isBound || !status.IsRefusal(err)
 			mustRepeat = err != nil && isBound && backoff.Wait(ctx)
 		}
 		if err == nil || !backoff.Wait(ctx) {

@@ -2,7 +2,9 @@ package router
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/errgroup"
@@ -15,7 +17,14 @@ import (
 // directCallConcurrency bounds the calls that one request sends to single shards.
 const directCallConcurrency = 64
 
-const maxRetryRoundCount = 4
+// localCallConcurrency bounds the calls that one request makes to the single shards of one node.
+const localCallConcurrency = 256
+
+const (
+	maxRetryRoundCount = 4
+	// maxRetryCallCount bounds the calls to failed shards of all requests of a gateway. It is far below the limit of a connection.
+	maxRetryCallCount = 2048
+)
 
 // minBatchSize is the smallest part of a failed batch that is repeated as a batch.
 const minBatchSize = 8
@@ -29,9 +38,11 @@ type broadcast[Request, Response any] struct {
 	method transport.Method[broadcastCall, broadcastResponse]
 	// callShard must not modify request.
 	callShard func(ctx context.Context, leader transport.Endpoint, shard model.ShardID, request *Request) (*Response, error)
-	// callBatch, if not nil, is a cheaper way to call several shards of one leader. After its failure they are called separately.
-	callBatch      func(ctx context.Context, leader transport.Endpoint, shards []model.ShardID, request *Request) (*Response, error)
-	mergeResponses func(request *Request, responses []Response) Response
+	// callBatch, if not nil, is a cheaper way to call several shards of one leader. After a retryable failure they are called separately.
+	callBatch func(ctx context.Context, leader transport.Endpoint, shards []model.ShardID, request *Request) (*Response, error)
+	// listPendingShards, if not nil, returns those of shards that need callShard. It changes nothing.
+	listPendingShards func(ctx context.Context, leader transport.Endpoint, shards []model.ShardID, request *Request) ([]model.ShardID, error)
+	mergeResponses    func(request *Request, responses []Response) Response
 }
 
 func newBroadcastMethod(id uint8) transport.Method[broadcastCall, broadcastResponse] {
@@ -56,7 +67,7 @@ func (b *broadcast[Request, Response]) handleCalls(network *transport.Network) {
 		}
 		run.callTree(ctx, call.Tree)
 		encoded, err := any(new(run.getResponse())).(msgp.Marshaler).MarshalMsg(nil)
-		return &broadcastResponse{Response: encoded, FailedShards: run.failedShards}, err
+		return &broadcastResponse{Response: encoded, FailedShards: run.failedShards, FinalError: run.finalError.Load(), IsUnapplied: !run.mayBeApplied.Load()}, err
 	})
 }
 
@@ -80,7 +91,7 @@ func (b *broadcast[Request, Response]) callShards(ctx context.Context, r *Router
 	if err != nil {
 		return response, err
 	}
-	err = callConcurrently(ctx, run.failedShards, run.getRetryConcurrency(), func(ctx context.Context, shard model.ShardID) error { return run.retryShard(ctx, r, shard) })
+	err = run.retryFailedShards(ctx, func(ctx context.Context, shard model.ShardID) error { return run.retryShard(ctx, r, shard) })
 	return run.getResponse(), err
 }
 
@@ -100,6 +111,10 @@ type broadcastRun[Request, Response any] struct {
 	request        *Request
 	encodedRequest []byte
 	calls          sync.WaitGroup
+	// finalError ends the run: no further shard is called.
+	finalError atomic.Pointer[status.Error]
+	// mayBeApplied is set once a call has not been refused.
+	mayBeApplied atomic.Bool
 
 	mutex        sync.Mutex
 	responses    []Response
@@ -113,29 +128,82 @@ func (run *broadcastRun[Request, Response]) callTree(ctx context.Context, tree *
 	run.callLocalShards(ctx, tree.Shards)
 }
 
-// callLocalShards halves a batch that names a shard of another leader. Among thousands of shards, some is moving at most times.
+// callLocalShards calls shards of this node, with as few calls as the broadcast allows.
 func (run *broadcastRun[Request, Response]) callLocalShards(ctx context.Context, shards []model.ShardID) {
 	if run.callBatch != nil {
-		response, err := run.callBatch(ctx, run.network.Mux(), shards, run.request)
+		shards = run.callLocalBatch(ctx, shards)
+	}
+	if run.listPendingShards != nil {
+		pending, err := run.listPendingShards(ctx, run.network.Mux(), shards, run.request)
 		if err == nil {
-			run.recordResult(response)
-			return
-		}
-		if half := len(shards) / 2; half >= minBatchSize && status.GetCode(err) == status.NotLeader {
-			run.calls.Go(func() { run.callLocalShards(ctx, shards[:half]) })
-			run.callLocalShards(ctx, shards[half:])
-			return
+			shards = pending
+		} else if isRequestError(err) {
+			run.finalError.CompareAndSwap(nil, status.Convert(err))
 		}
 	}
-	for _, shard := range shards {
-		run.calls.Go(func() {
-			response, err := run.callShard(ctx, run.network.Mux(), shard, run.request)
+	var group errgroup.Group
+	group.SetLimit(localCallConcurrency)
+	for index, shard := range shards {
+		if run.finalError.Load() != nil || ctx.Err() != nil {
+			run.recordResult(nil, shards[index:]...)
+			break
+		}
+		group.Go(func() error {
+			err := run.callSingleShard(ctx, run.network.Mux(), shard)
+			if isRequestError(err) {
+				run.finalError.CompareAndSwap(nil, status.Convert(err))
+			}
 			if err != nil {
 				run.recordResult(nil, shard)
-				return
 			}
-			run.recordResult(response)
+			return nil
 		})
+	}
+	_ = group.Wait() // Errors are recorded in run.
+}
+
+// callLocalBatch returns the shards that have not answered. It halves a batch that names a shard of another leader.
+// Among thousands of shards, some is moving at most times.
+func (run *broadcastRun[Request, Response]) callLocalBatch(ctx context.Context, shards []model.ShardID) (failedShards []model.ShardID) {
+	if run.finalError.Load() != nil {
+		return shards
+	}
+	response, err := run.callBatch(ctx, run.network.Mux(), shards, run.request)
+	run.recordOutcome(err)
+	switch half := len(shards) / 2; {
+	case err == nil:
+		run.recordResult(response)
+		return nil
+	case getRetryableFailure(err) == nil:
+		run.finalError.CompareAndSwap(nil, status.Convert(err))
+	case half >= minBatchSize && status.GetCode(err) == status.NotLeader:
+		var firstHalf sync.WaitGroup
+		firstHalf.Go(func() { failedShards = run.callLocalBatch(ctx, shards[:half]) })
+		secondHalf := run.callLocalBatch(ctx, shards[half:])
+		firstHalf.Wait()
+		return slices.Concat(failedShards, secondHalf)
+	}
+	return shards
+}
+
+// isRequestError reports whether err is caused by the request, so that the other shards need not be asked.
+// The overload or the fault of one shard must not keep a revocation from the others.
+func isRequestError(err error) bool {
+	code := status.GetCode(err)
+	return code == status.Unauthenticated || code == status.Forbidden || code == status.Invalid
+}
+
+func (run *broadcastRun[Request, Response]) callSingleShard(ctx context.Context, leader transport.Endpoint, shard model.ShardID) error {
+	response, err := run.callShard(ctx, leader, shard, run.request)
+	run.recordOutcome(err)
+	run.recordResult(response)
+	return err
+}
+
+// recordOutcome takes the result of a call that runs the request.
+func (run *broadcastRun[Request, Response]) recordOutcome(err error) {
+	if !status.IsRefusal(err) {
+		run.mayBeApplied.Store(true)
 	}
 }
 
@@ -144,6 +212,7 @@ func (run *broadcastRun[Request, Response]) startChildCalls(ctx context.Context,
 	for _, child := range parent.Children {
 		run.calls.Go(func() {
 			if err := run.callChild(ctx, child); err != nil {
+				run.recordOutcome(err)
 				run.recordResult(nil, child.Shards...)
 				run.startChildCalls(ctx, child)
 			}
@@ -160,21 +229,31 @@ func (run *broadcastRun[Request, Response]) callChild(ctx context.Context, child
 	if _, err := any(response).(msgp.Unmarshaler).UnmarshalMsg(result.Response); err != nil {
 		return err
 	}
+	if !result.IsUnapplied {
+		run.mayBeApplied.Store(true)
+	}
+	run.finalError.CompareAndSwap(nil, result.FinalError)
 	run.recordResult(response, result.FailedShards...)
 	return nil
 }
 
-// getRetryConcurrency bounds the retries in a row, each of which can wait for a timeout, to maxRetryRoundCount.
-func (run *broadcastRun[Request, Response]) getRetryConcurrency() int {
-	return max(directCallConcurrency, (len(run.failedShards)+maxRetryRoundCount-1)/maxRetryRoundCount)
+// retryFailedShards follows callTree. It returns the final error, or else the first error of retry.
+// It bounds the retries in a row, each of which can wait for a timeout, to maxRetryRoundCount.
+func (run *broadcastRun[Request, Response]) retryFailedShards(ctx context.Context, retry func(context.Context, model.ShardID) error) error {
+	if err := run.finalError.Load(); err != nil {
+		return err
+	}
+	return callConcurrently(ctx, run.failedShards, max(directCallConcurrency, (len(run.failedShards)+maxRetryRoundCount-1)/maxRetryRoundCount), retry)
 }
 
 // retryShard finds the leader of a failed shard and calls it directly. That corrects the route, or yields the error.
 func (run *broadcastRun[Request, Response]) retryShard(ctx context.Context, r *Router, shard model.ShardID) error {
 	return r.tryLeader(ctx, func(int) model.ShardID { return shard }, func(_ model.ShardID, node model.NodeID) error {
-		response, err := run.callShard(ctx, r.network.Peer(node), shard, run.request)
-		run.recordResult(response)
-		return err
+		if err := r.retryCalls.Acquire(ctx, 1); err != nil {
+			return status.Errorf(status.Unavailable, "wait for one of %d calls to single shards: %v", maxRetryCallCount, err)
+		}
+		defer r.retryCalls.Release(1)
+		return run.callSingleShard(ctx, r.network.Peer(node), shard)
 	})
 }
 
@@ -201,11 +280,22 @@ func (r *Router) CallEachShard(ctx context.Context, call func(context.Context, m
 	return callConcurrently(ctx, shards, directCallConcurrency, call)
 }
 
+// callConcurrently starts no call after the first error.
 func callConcurrently(ctx context.Context, shards []model.ShardID, concurrency int, call func(context.Context, model.ShardID) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
+	var hasFailed atomic.Bool
 	for _, shard := range shards {
-		group.Go(func() error { return call(ctx, shard) })
+		if hasFailed.Load() {
+			break
+		}
+		group.Go(func() error {
+			err := call(ctx, shard)
+			if err != nil {
+				hasFailed.Store(true)
+			}
+			return err
+		})
 	}
 	return group.Wait()
 }

@@ -114,7 +114,7 @@ func TestRevokeToken_reachesEveryShardThroughPeers(t *testing.T) {
 			}
 			directory.replicas, directory.liveNodes = directory.replicas[:shardCount], cluster.ListLiveNodes()
 			breakCluster(cluster, networks)
-			require.NoError(t, New(networks[0], directory).RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1, nil))
+			require.NoError(t, New(networks[0], directory).RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1, nil, nil))
 			mutex.Lock()
 			defer mutex.Unlock()
 			require.ElementsMatch(t, listDataShards(directory), revokedShards)

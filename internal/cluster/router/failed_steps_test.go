@@ -95,7 +95,7 @@ func TestRevokeTokenAndDerived_succeedsOnlyIfEveryDescendantIsRevoked(t *testing
 			remaining := children[call.Issuer][slices.Index(children[call.Issuer], call.After)+1:]
 			return new(remaining[:min(len(remaining), 1)]), countCall()
 		})
-		code := status.GetCode(router.RevokeTokenAndDerived(t.Context(), tokens[0], 1, false, nil))
+		code := status.GetCode(router.RevokeTokenAndDerived(t.Context(), tokens[0], 1, nil, nil))
 		switch failedCall {
 		case 0:
 			require.Empty(t, code)
@@ -131,6 +131,6 @@ func (emptyDirectory) GetShardCount() int { return 0 }
 func TestRouter_acknowledgesNoCallToAllShardsWithoutAMap(t *testing.T) {
 	router, _ := startRouter(t)
 	router.directory = emptyDirectory{router.directory}
-	require.Error(t, router.RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1, nil))
+	require.Error(t, router.RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1, nil, nil))
 	require.Error(t, router.CallEachShard(t.Context(), func(context.Context, model.ShardID) error { return nil }))
 }

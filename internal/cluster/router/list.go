@@ -88,7 +88,7 @@ func (r *Router) listShards(ctx context.Context, shards []model.ShardID, round *
 		return page, err
 	}
 	var mutex sync.Mutex
-	err = callConcurrently(ctx, run.failedShards, run.getRetryConcurrency(), func(ctx context.Context, shard model.ShardID) error {
+	err = run.retryFailedShards(ctx, func(ctx context.Context, shard model.ShardID) error {
 		retryContext, cancelRetry := context.WithTimeout(ctx, incompleteListTimeout)
 		defer cancelRetry()
 		if err := run.retryShard(retryContext, r, shard); status.GetCode(err) != status.Unavailable || ctx.Err() != nil {

@@ -3,6 +3,7 @@ package router
 import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -25,8 +26,13 @@ type broadcastCall struct {
 
 // broadcastResponse is the encoded, merged response of the shards that answered.
 type broadcastResponse struct {
-	Response     []byte
+	Response []byte
+	// FailedShards includes those that were not called because of FinalError.
 	FailedShards []model.ShardID
+	// FinalError, if not nil, is an error that no repetition can avoid.
+	FinalError *status.Error `msg:",omitempty"`
+	// IsUnapplied is set if no shard can have run the request.
+	IsUnapplied bool `msg:",omitempty"`
 }
 
 // listRound asks each shard for Call.Limit repositories, of which the first PageSize are kept.

@@ -4,6 +4,7 @@ package router
 
 import (
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -96,18 +97,53 @@ func (z *broadcastCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *broadcastResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Response"
-	o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x73, 0x70, 0x6f, 0x6e, 0x73, 0x65)
-	o = msgp.AppendBytes(o, z.Response)
-	// string "FailedShards"
-	o = append(o, 0xac, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.FailedShards)))
-	for za0001 := range z.FailedShards {
-		o, err = z.FailedShards[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "FailedShards", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.FinalError == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.IsUnapplied == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Response"
+		o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x70, 0x6f, 0x6e, 0x73, 0x65)
+		o = msgp.AppendBytes(o, z.Response)
+		// string "FailedShards"
+		o = append(o, 0xac, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.FailedShards)))
+		for za0001 := range z.FailedShards {
+			o, err = z.FailedShards[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "FailedShards", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "FinalError"
+			o = append(o, 0xaa, 0x46, 0x69, 0x6e, 0x61, 0x6c, 0x45, 0x72, 0x72, 0x6f, 0x72)
+			if z.FinalError == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.FinalError.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FinalError")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "IsUnapplied"
+			o = append(o, 0xab, 0x49, 0x73, 0x55, 0x6e, 0x61, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.IsUnapplied)
 		}
 	}
 	return
@@ -156,6 +192,29 @@ func (z *broadcastResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "FinalError":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.FinalError = nil
+			} else {
+				if z.FinalError == nil {
+					z.FinalError = new(status.Error)
+				}
+				bts, err = z.FinalError.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FinalError")
+					return
+				}
+			}
+		case "IsUnapplied":
+			z.IsUnapplied, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsUnapplied")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -174,6 +233,13 @@ func (z *broadcastResponse) Msgsize() (s int) {
 	for za0001 := range z.FailedShards {
 		s += z.FailedShards[za0001].Msgsize()
 	}
+	s += 11
+	if z.FinalError == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FinalError.Msgsize()
+	}
+	s += 12 + msgp.BoolSize
 	return
 }
 

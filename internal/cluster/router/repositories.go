@@ -90,11 +90,7 @@ func (r *Router) GetPlacement(ctx context.Context, target shardapi.Target) (*sha
 // CollectGarbage implements shardapi.Backend.
 func (r *Router) CollectGarbage(ctx context.Context, call shardapi.CollectCall) (*shardapi.CollectResponse, error) {
 	call.Nonce = rand.Uint64()
-	response, mayBeApplied, err := callRepeatableWrite(ctx, r, shardapi.CollectGarbage, &call)
-	if err != nil && mayBeApplied {
-		return nil, status.Errorf(status.OutcomeUnknown, "the unreachable objects of %s may have been removed; repeat the request: %v", call.Target.Name, err)
-	}
-	return response, err
+	return callRepeatableWrite(ctx, r, shardapi.CollectGarbage, &call)
 }
 
 // Update implements shardapi.Backend.

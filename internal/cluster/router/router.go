@@ -13,10 +13,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/support/wait"
@@ -48,6 +50,10 @@ type Router struct {
 	directory model.Directory
 	routes    model.ShardTable[route]
 	latencies sync.Map // model.NodeID -> *nodeLatency
+	// retryCalls bounds the calls of broadcasts to single shards.
+	retryCalls *semaphore.Weighted
+	// derivedRevocations admits the revocations that visit derived tokens.
+	derivedRevocations *scheduler.Queue
 }
 
 // route is what this node last learned about a shard.
@@ -63,7 +69,7 @@ type route struct {
 
 // New returns a router that finds replicas in directory.
 func New(network *transport.Network, directory model.Directory) *Router {
-	return &Router{network: network, directory: directory}
+	return &Router{network: network, directory: directory, retryCalls: semaphore.NewWeighted(maxRetryCallCount), derivedRevocations: newDerivedRevocationQueue()}
 }
 
 func (r *Router) getRoute(shard model.ShardID) *route {

@@ -101,7 +101,7 @@ func TestRevokeToken_refusesOnlyIfNothingWasApplied(t *testing.T) {
 			cancel()
 			return nil, status.Errorf(code, "the owner failed")
 		})
-		require.Equal(t, code, status.GetCode(router.RevokeToken(ctx, model.NewTokenID(1), 1, nil)))
+		require.Equal(t, code, status.GetCode(router.RevokeToken(ctx, model.NewTokenID(1), 1, nil, nil)))
 	}
 
 	router, mux := startRouter(t)
@@ -117,7 +117,7 @@ func TestRevokeToken_refusesOnlyIfNothingWasApplied(t *testing.T) {
 		}
 		return nil, nil
 	})
-	require.Equal(t, status.OutcomeUnknown, status.GetCode(router.RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1, nil)))
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(router.RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1, nil, nil)))
 }
 
 func TestTryLeader_retriesAfterBoundedNumberOfLongUploads(t *testing.T) {
@@ -150,6 +150,6 @@ func TestRevokeToken_refusalDoesNotHideAnUnansweredTry(t *testing.T) {
 		codes = codes[1:]
 		return nil, status.Errorf(code, "the owner failed")
 	})
-	require.Equal(t, status.OutcomeUnknown, status.GetCode(router.RevokeToken(t.Context(), model.NewTokenID(1), 1, nil)))
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(router.RevokeToken(t.Context(), model.NewTokenID(1), 1, nil, nil)))
 	require.Empty(t, codes)
 }

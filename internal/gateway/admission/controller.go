@@ -30,6 +30,11 @@ const (
 	// and a push waits for a batch, so most writers of a busy repository can be in this queue at once.
 	maxWaitingContinuations = 4096
 
+	maxBroadcastReads, maxNamespaceBroadcastReads   = 32, 16
+	maxBroadcastWrites, maxNamespaceBroadcastWrites = 4, 1
+	// maxBroadcastWait leaves a client with a timeout of 30 s the time for the broadcast.
+	maxBroadcastWait = 10 * time.Second
+
 	// Beyond maxRejectionRate a second, a request that fails before admission is answered after rejectionDelay.
 	maxRejectionRate = 200
 	rejectionDelay   = 500 * time.Millisecond
@@ -44,6 +49,9 @@ type Controller struct {
 	Continuation *scheduler.Queue
 	// Content admits REST calls that read or write Git objects.
 	Content *scheduler.Queue
+	// BroadcastReads admits the reads of all shards, and BroadcastWrites the requests that commit a log entry in each.
+	// A request holds its slot for as long as it runs, so they bound the memory and the calls of broadcasts.
+	BroadcastReads, BroadcastWrites *scheduler.Queue
 
 	limiter *limiter.Limiter
 	// rejections counts the requests that fail before admission.
@@ -73,8 +81,12 @@ func NewControllerWithLimiter(directory string, load *limiter.Limiter) *Controll
 		Content:      limiter.NewSlotQueue(scheduler.Config{Name: "content", Capacity: maxContentSlots, Share: 32, MaxWaiting: 1024, Timeout: limiter.MaxGatewayWait}),
 		uploads:      scheduler.NewQueue(scheduler.Config{Name: "upload", Capacity: 64, Share: 32, MaxWaiting: 1024, Timeout: time.Minute}),
 		loggedBytes:  scheduler.NewQueue(scheduler.Config{Name: "logged-upload", Capacity: maxLoggedBytes, Share: maxLoggedBytes / 2, MaxWaiting: 1024, Timeout: time.Minute}),
-		limiter:      load,
-		rejections:   rate.NewLimiter(maxRejectionRate, maxRejectionRate),
+
+		BroadcastReads:  newBroadcastQueue("broadcast-read", maxBroadcastReads, maxNamespaceBroadcastReads),
+		BroadcastWrites: newBroadcastQueue("broadcast-write", maxBroadcastWrites, maxNamespaceBroadcastWrites),
+
+		limiter:    load,
+		rejections: rate.NewLimiter(maxRejectionRate, maxRejectionRate),
 		bodyBytes: scheduler.NewQueue(scheduler.Config{
 			Name: "bytes", Capacity: bodyBytes, LongCapacity: bodyBytes / 3 * 2, Share: bodyBytes / 3,
 			MaxWaiting: 1024, Timeout: 30 * time.Second,
@@ -85,6 +97,13 @@ func NewControllerWithLimiter(directory string, load *limiter.Limiter) *Controll
 		}),
 		buffers: newBufferPool(directory, budget.SpooledBlocks.GetBytes(), maxBufferFileBytes),
 	}
+}
+
+// newBroadcastQueue sets LongCapacity because the expected wait is computed from it.
+func newBroadcastQueue(name string, capacity, share int64) *scheduler.Queue {
+	return scheduler.NewQueue(scheduler.Config{
+		Name: name, Capacity: capacity, LongCapacity: share, FamilyShare: share, MaxWaiting: 1024, Timeout: maxBroadcastWait, MaxExpectedWait: maxBroadcastWait,
+	})
 }
 
 // CheckCapacity returns limiter.ErrOverloaded if a new operation on name should not start. It reserves

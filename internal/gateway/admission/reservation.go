@@ -85,6 +85,19 @@ func (t *Reservation) EnterUpload(ctx context.Context, isLong bool) error {
 	return t.acquireSlot(ctx, t.controller.uploads, scheduler.Request{IsLong: isLong})
 }
 
+// EnterBroadcast gives up the current slot, and takes one of queue for key once charge has succeeded.
+// The wait in charge counts against limiter.MaxGatewayWait.
+func (t *Reservation) EnterBroadcast(ctx context.Context, queue *scheduler.Queue, key scheduler.Key, charge func(context.Context) error) (err error) {
+	t.releaseSlot()
+	ctx, cancel := context.WithTimeout(ctx, limiter.MaxGatewayWait)
+	defer cancel()
+	if err := charge(ctx); err != nil {
+		return err
+	}
+	t.slot, err = queue.Acquire(ctx, scheduler.Request{Key: key})
+	return err
+}
+
 func (t *Reservation) acquireSlot(ctx context.Context, queue *scheduler.Queue, request scheduler.Request) (err error) {
 	request.Key = cmp.Or(t.request.SlotKey, t.key)
 	t.slot, err = queue.Acquire(ctx, request)

@@ -16,7 +16,7 @@ func (c *Catalog) revokeToken(revocation *Revocation) error {
 	key := revocationTable + string(revocation.Token[:])
 	if stored := getRow[numberRow](&c.overlay, key); stored != nil {
 		if revocation.FailsIfKept && *stored == keptDerivedTokens {
-			return status.Errorf(status.Unauthenticated, "token %s was revoked with keep_derived, so only the admin token can revoke its derived tokens", revocation.Token)
+			return newKeptTokensError(revocation.Token)
 		}
 		return nil
 	}
@@ -28,6 +28,22 @@ func (c *Catalog) revokeToken(revocation *Revocation) error {
 	c.hasRevocations = true
 	c.scheduleExpiry(revocation.ExpiresAt, key)
 	return nil
+}
+
+func newKeptTokensError(token model.TokenID) error {
+	return status.Errorf(status.Unauthenticated, "token %s was revoked with keep_derived, so only the admin token can revoke its derived tokens", token)
+}
+
+// CheckRevocation reports whether a command with revocation would change nothing, and returns the error that it would have.
+// isAudited is set if the command has an audit record.
+func (c *Catalog) CheckRevocation(revocation *Revocation, isAudited bool) (isStored bool, err error) {
+	switch {
+	case !c.IsRevoked(revocation.Token), revocation.IncludesFamily && !c.IsRevoked(revocation.Token.FamilyID()):
+		return false, nil
+	case revocation.FailsIfKept && c.getNumber(revocationTable+string(revocation.Token[:])) == uint64(keptDerivedTokens):
+		return true, newKeptTokensError(revocation.Token)
+	}
+	return !isAudited || !c.isFirstRevocationOfKeptTokens(revocation), nil
 }
 
 // IsRevoked reports whether token was revoked in this shard.

@@ -26,7 +26,7 @@ func TestRevocation_reachesEveryPageAndLevelOfDerivedTokens(t *testing.T) {
 		require.Empty(t, deriveToken(issuer))
 	}
 	require.Empty(t, deriveToken(tokens[0]))
-	require.NoError(t, n.Router.RevokeTokenAndDerived(t.Context(), issuer, 0, false, nil))
+	require.NoError(t, n.Router.RevokeTokenAndDerived(t.Context(), issuer, 0, nil, nil))
 	for _, token := range tokens {
 		require.Equal(t, status.Unauthenticated, getCallCode(n, shardapi.Get, &shardapi.Target{Name: "a/b", TokenID: token}))
 	}

@@ -131,7 +131,7 @@ func prepareRevocation(c *routedCluster, tokenShard, observedShard model.ShardID
 	token := model.NewTokenID(tokenShard)
 	return writeCase{
 		send: func() error {
-			return c.router.RevokeTokenAndDerived(c.t.Context(), token, time.Now().Add(time.Hour).UnixMilli(), false, nil)
+			return c.router.RevokeTokenAndDerived(c.t.Context(), token, time.Now().Add(time.Hour).UnixMilli(), nil, nil)
 		},
 		readState: func() any {
 			return status.GetCode(getError(c.router.Get(c.t.Context(), shardapi.Target{Name: c.newTarget(observedShard).Name, TokenID: token})))

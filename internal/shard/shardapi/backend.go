@@ -56,10 +56,11 @@ type Backend interface {
 	RecordPushGrants(ctx context.Context, call *PushGrantsCall) error
 	// RevokeToken returns once no node accepts token. The record is kept until expiresAt,
 	// in Unix milliseconds. audit, which may be nil, is stored unless an earlier request has made the same change.
-	RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64, audit *model.AuditRecord) error
+	// caller is nil unless token itself asks. The error can be a *PendingAuditError.
+	RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64, caller *RevokingToken, audit *model.AuditRecord) error
 	// RevokeTokenAndDerived is RevokeToken for token and every token that it obtained, directly or not.
-	// isCaller is set if token itself asks. It then fails with status.Unauthenticated after a RevokeToken of token.
-	RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, isCaller bool, audit *model.AuditRecord) error
+	// With a caller, it fails with status.Unauthenticated after a RevokeToken of token.
+	RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, caller *RevokingToken, audit *model.AuditRecord) error
 	// GetIdempotencyRecord returns the record stored under idempotency in the shard of target, or nil.
 	// Like PutIdempotencyRecord it refuses a revoked token, and needs no repository.
 	GetIdempotencyRecord(ctx context.Context, target Target, idempotency model.Idempotency) ([]byte, error)

@@ -158,6 +158,8 @@ type RevokeCall struct {
 	Shard     model.ShardID
 	Token     model.TokenID
 	ExpiresAt int64
+	// Family, unless it is zero, is that of Token.
+	Family model.TokenID `msg:",omitempty"`
 	// KeepsDerived, FailsIfKept and IncludesFamily are those of catalog.Revocation.
 	KeepsDerived   bool `msg:",omitempty"`
 	FailsIfKept    bool `msg:",omitempty"`
@@ -165,6 +167,12 @@ type RevokeCall struct {
 	// Audit is stored only by AuditShard.
 	Audit      *model.AuditRecord `msg:",omitempty"`
 	AuditShard model.ShardID      `msg:",omitempty"`
+}
+
+// RevocationShards is the request and, without Revocation, the response of ListUnrevokedShards.
+type RevocationShards struct {
+	Revocation RevokeCall
+	Shards     []model.ShardID
 }
 
 // DerivedTokensCall asks for a page of the tokens that Issuer obtained by forks. The last page is empty.

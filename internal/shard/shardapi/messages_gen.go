@@ -5553,27 +5553,115 @@ func (z *ResolveCall) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RevocationShards) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Revocation"
+	o = append(o, 0x82, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Revocation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revocation")
+		return
+	}
+	// string "Shards"
+	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0001 := range z.Shards {
+		o, err = z.Shards[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RevocationShards) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Revocation":
+			bts, err = z.Revocation.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revocation")
+				return
+			}
+		case "Shards":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards")
+				return
+			}
+			if cap(z.Shards) >= int(zb0002) {
+				z.Shards = (z.Shards)[:zb0002]
+			} else {
+				z.Shards = make([]model.ShardID, zb0002)
+			}
+			for za0001 := range z.Shards {
+				bts, err = z.Shards[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RevocationShards) Msgsize() (s int) {
+	s = 1 + 11 + z.Revocation.Msgsize() + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Shards {
+		s += z.Shards[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RevokeCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.KeepsDerived == false {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask |= 0x10
 	}
 	if z.FailsIfKept == false {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x20
 	}
 	if z.IncludesFamily == false {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	if z.Audit == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5597,22 +5685,29 @@ func (z *RevokeCall) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ExpiresAt"
 		o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
 		o = msgp.AppendInt64(o, z.ExpiresAt)
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		// string "Family"
+		o = append(o, 0xa6, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
+		o, err = z.Family.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Family")
+			return
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "KeepsDerived"
 			o = append(o, 0xac, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x44, 0x65, 0x72, 0x69, 0x76, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.KeepsDerived)
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "FailsIfKept"
 			o = append(o, 0xab, 0x46, 0x61, 0x69, 0x6c, 0x73, 0x49, 0x66, 0x4b, 0x65, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.FailsIfKept)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "IncludesFamily"
 			o = append(o, 0xae, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.IncludesFamily)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -5672,6 +5767,12 @@ func (z *RevokeCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ExpiresAt")
 				return
 			}
+		case "Family":
+			bts, err = z.Family.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Family")
+				return
+			}
 		case "KeepsDerived":
 			z.KeepsDerived, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -5727,7 +5828,7 @@ func (z *RevokeCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RevokeCall) Msgsize() (s int) {
-	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Token.Msgsize() + 10 + msgp.Int64Size + 13 + msgp.BoolSize + 12 + msgp.BoolSize + 15 + msgp.BoolSize + 6
+	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Token.Msgsize() + 10 + msgp.Int64Size + 7 + z.Family.Msgsize() + 13 + msgp.BoolSize + 12 + msgp.BoolSize + 15 + msgp.BoolSize + 6
 	if z.Audit == nil {
 		s += msgp.NilSize
 	} else {

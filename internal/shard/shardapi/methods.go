@@ -98,3 +98,6 @@ func (c *ListCall) FindShard(int) model.ShardID { return c.Shards[0] }
 
 // FindShard implements Routable.
 func (c *RevokeCall) FindShard(int) model.ShardID { return c.Shard }
+
+// ListUnrevokedShards returns those of the shards for which a revocation needs RevokeToken. Only the broadcast of the same node calls it.
+var ListUnrevokedShards = transport.NewMethod[RevocationShards, RevocationShards](146).WithTimeout(transport.ShortTimeout)

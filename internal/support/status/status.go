@@ -92,3 +92,9 @@ func GetCode(err error) Code {
 	}
 	return Internal
 }
+
+// IsRefusal reports whether err, which may be nil, guarantees that its request was not applied.
+func IsRefusal(err error) bool {
+	code := GetCode(err)
+	return err != nil && code != OutcomeUnknown && code != Internal
+}

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"time"
 
@@ -9,13 +10,12 @@ import (
 
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/support/status"
 )
 
 const (
 	// AuditReservationPeriod is how far ahead of the time a leader reserves sequence numbers.
 	AuditReservationPeriod = 30 * time.Second
-	// maxConcurrentAuditSeals bounds the proposals of one read on this node.
-	maxConcurrentAuditSeals = 256
 )
 
 // auditSealer lets a leader promise, without a log entry, that all future audit records exceed a sequence number.
@@ -91,24 +91,34 @@ func (s *auditSealer) trySeal(l Leader, sequence uint64) (isSealed bool, err err
 }
 
 // SealAuditLogs makes all future records of the shards of leaders exceed sequence. The caller then confirms their leaderships.
-func SealAuditLogs(leaders []Leader, sequence uint64) error {
+func SealAuditLogs(ctx context.Context, leaders []Leader, sequence uint64) error {
 	if sequence == 0 {
 		return nil
 	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentAuditSeals)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(MaxBroadcastProposalCount)
 	for _, l := range leaders {
 		isSealed, err := l.auditSealer.trySeal(l, sequence)
-		if err != nil {
-			return cmp.Or(group.Wait(), err)
+		if err != nil || ctx.Err() != nil {
+			return cmp.Or(group.Wait(), err, status.Errorf(status.Unavailable, "the read of the audit log was canceled"))
 		}
 		if !isSealed {
-			group.Go(func() error {
-				reservation := ConvertToAuditSequence(l.GetEarliestTime() + AuditReservationPeriod.Milliseconds())
-				_, err := l.Propose(&catalog.Command{SealAudit: sequence, ReserveAudit: reservation})
-				return err
-			})
+			group.Go(func() error { return l.commitAuditSeal(ctx, sequence) })
 		}
 	}
 	return group.Wait()
+}
+
+func (l Leader) commitAuditSeal(ctx context.Context, sequence uint64) error {
+	release, err := l.AcquireBroadcastSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if isSealed, err := l.auditSealer.trySeal(l, sequence); isSealed || err != nil { // A concurrent read may have renewed the reservation.
+		return err
+	}
+	reservation := ConvertToAuditSequence(l.GetEarliestTime() + AuditReservationPeriod.Milliseconds())
+	_, err = l.Propose(&catalog.Command{SealAudit: sequence, ReserveAudit: reservation})
+	return err
 }

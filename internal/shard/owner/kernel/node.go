@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"gitfleet/internal/cluster/clock"
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/router"
@@ -61,11 +63,13 @@ type Node struct {
 	openFeatures []func(*Shard) any
 	requests     requestCounter
 	confirmedSet atomic.Pointer[LeaderSet]
+	// broadcastProposals has MaxBroadcastProposalCount units.
+	broadcastProposals *semaphore.Weighted
 }
 
 // NewNode returns a Node without features and shards.
 func NewNode(config Config) *Node {
-	return &Node{Config: &config, Router: router.New(config.Network, config.Directory)}
+	return &Node{Config: &config, Router: router.New(config.Network, config.Directory), broadcastProposals: semaphore.NewWeighted(MaxBroadcastProposalCount)}
 }
 
 // RegisterMethods serves the calls that belong to no feature.

@@ -27,7 +27,7 @@ func (s *Service) readAudit(ctx context.Context, host *multiraft.Host, call *sha
 		return nil, err
 	}
 	// A seal in memory counts only if the leadership is confirmed after it.
-	if err := kernel.SealAuditLogs(leaders, call.Until.Sequence); err != nil {
+	if err := kernel.SealAuditLogs(ctx, leaders, call.Until.Sequence); err != nil {
 		return nil, err
 	}
 	if _, err := s.ConfirmLeaders(ctx, host, leaders); err != nil {
