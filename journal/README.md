@@ -73,6 +73,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Namespaces of millions of repositories](design/large-namespaces.md)
 - [Large pushes beside small ones](design/large-push-pacing.md)
 - [Distributing the layers of a moving parent](design/layer-distribution.md)
+- [One check of the LFS pointers that a write adds](design/lfs-pointer-check.md)
 - [Git LFS objects as pack entries](design/lfs.md)
 - [A fair limiter for busy repositories](design/limiter-fairness.md)
 - [One limiter](design/limiter.md)
@@ -301,6 +302,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A full backup was superseded by a concurrent one, and was not continued](bugs/full-backup-overlap-and-continuation.md)
 - [A full log disk lost the audit records of acknowledged changes](bugs/full-log-disk-loses-audit-records.md)
 - [With the log on a full data disk, deletions were refused](bugs/full-log-disk-refuses-deletions.md)
+- [A full repository refused LFS objects that it had](bugs/full-repository-refused-stored-lfs-objects.md)
 - [A change of the placement leader restarted every grace period](bugs/grace-period-restarts.md)
 - [A request that stalled before its gzip header could not be evicted](bugs/gzip-header-before-eviction.md)
 - [A healthy fork was told that it can only be deleted](bugs/healthy-fork-reported-lost.md)
@@ -340,7 +342,10 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A shard whose only copy is a learner](bugs/learner-only-shard.md)
 - [One missing database kept a shard at one copy](bugs/learners-without-database.md)
 - [A restore through 06eae7c lost LFS objects](bugs/lfs-backup-through-release.md)
+- [A merge ignored or miscounted its LFS objects](bugs/lfs-merge-sizes.md)
 - [A rejected merge left LFS objects and changed a setting](bugs/lfs-objects-of-rejected-merge.md)
+- [The server took other files for LFS pointers than git-lfs does](bugs/lfs-pointer-parser.md)
+- [Pushes and merges confused stored LFS pointers with reachable ones](bugs/lfs-pointers-stored-or-reachable.md)
 - [An update from the parent lost LFS objects of a fork](bugs/lfs-update-from-parent.md)
 - [`compare` called text files binary during an upgrade](bugs/line-counts-during-upgrade.md)
 - [One long branch name broke every pull](bugs/long-ref-component.md)
@@ -389,6 +394,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [`repo import --prune` ignored a source without refs](bugs/prune-from-empty-source.md)
 - [A prune named forks that lacked the removed objects](bugs/prune-names-older-forks.md)
 - [A namespace token's prune sampled only 128 of its own objects](bugs/prune-samples-half.md)
+- [An erased LFS file was still served](bugs/pruned-lfs-object-was-served.md)
 - [Pruning the refs of purged forks exceeded a worker's memory](bugs/pruning-memory.md)
 - [A purge with the id of a deleted repository left it restorable](bugs/purge-with-id-of-deleted-repository.md)
 - [An expired token could finish a push for hours](bugs/push-after-token-expiry.md)

@@ -93,11 +93,3 @@ func writeLFSFailure(writer http.ResponseWriter, statusCode int, failure api.LFS
 	writer.WriteHeader(statusCode)
 	_ = json.NewEncoder(writer).Encode(failure) // The client is gone if this fails.
 }
-
-// requireLFSVersion fails while an owner may run a release that would ignore feature.
-func (s *Server) requireLFSVersion(feature string) error {
-	if s.config.Directory.GetClusterVersion() < model.ClusterVersion5 {
-		return status.Errorf(status.Unavailable, "%s requires cluster version 5; finish upgrading every node", feature)
-	}
-	return nil
-}

@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
@@ -110,12 +111,17 @@ func (b *lfsBatch) addAction(index int, query string) {
 	b.objects[index].Actions, b.objects[index].IsAuthenticated = map[string]api.LFSAction{b.operation: action}, true
 }
 
-func (s *Server) answerLFSDownloads(c *call, batch *lfsBatch) error {
-	oids := make([]lfs.OID, len(batch.pointers))
-	for index, pointer := range batch.pointers {
+// readLFSSizes returns the size of the object with the id of each of pointers, or -1 if target lacks it.
+func (s *Server) readLFSSizes(c *call, target shardapi.Target, pointers []lfs.Pointer) ([]int64, error) {
+	oids := make([]lfs.OID, len(pointers))
+	for index, pointer := range pointers {
 		oids[index] = pointer.OID
 	}
-	sizes, err := readContent[[]int64](s, c, c.Target, "/lfs-sizes", oids)
+	return readContent[[]int64](s, c, target, "/lfs-sizes", oids)
+}
+
+func (s *Server) answerLFSDownloads(c *call, batch *lfsBatch) error {
+	sizes, err := s.readLFSSizes(c, c.Target, batch.pointers)
 	for index, size := range sizes {
 		if pointer := batch.pointers[index]; size == pointer.Size {
 			batch.addAction(index, "")

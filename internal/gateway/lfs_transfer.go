@@ -3,9 +3,7 @@ package gateway
 import (
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"net/http"
-	"slices"
 	"strconv"
 
 	"gitfleet/internal/gateway/admission"
@@ -17,7 +15,6 @@ import (
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/httprange"
 	"gitfleet/internal/support/status"
-	"gitfleet/internal/worker/actorapi"
 )
 
 // minOfferedLFSBytes is the size from which a proxy's cache saves more than the round trip of an offer.
@@ -36,7 +33,7 @@ func (s *Server) uploadLFSObject(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.sendEmpty(http.StatusOK, c.UploadLFSObject(c.ctx, repository, repository.State.Format, pointer, openBody(c.ctx, c.writer, c.request)))
+	return c.sendEmpty(http.StatusOK, c.UploadLFSObject(c.ctx, repository, repository.State.Format, pointer, openBody(c.ctx, c.writer, c.request), false))
 }
 
 func (s *Server) findLFSContent(c *call, target shardapi.Target, oid lfs.OID) (*gitservice.LFSContent, error) {
@@ -87,57 +84,4 @@ func (s *Server) downloadLFSObject(c *call) error {
 		isCached, err := exchange.OfferPack(sha256.Sum256(append([]byte("lfs"), oid[:]...)), content.Size)
 		return !isCached, err
 	})
-}
-
-// listMissingLFSObjects precedes a merge that copies the commits of source after common. It returns the LFS objects that those
-// point to and that the target lacks, and protects the others, as git-lfs does before a push. An object that source lacks too is left out.
-func (s *Server) listMissingLFSObjects(c *call, source mergeSource, common []string, isSquashed bool) (missing []lfs.Pointer, _ error) {
-	if s.requireLFSVersion("") != nil {
-		return nil, nil // No repository has an object yet.
-	}
-	query := actorapi.LFSPointersQuery{Tip: source.commit, Excluded: common, IsSquashed: isSquashed}
-	pointers, err := readContent[[]lfs.Pointer](s, c, source.target, "/lfs-pointers", query)
-	if err != nil {
-		return nil, err
-	}
-	for batch := range slices.Chunk(pointers, lfs.MaxBatchPointers) {
-		isStored, err := c.ProtectLFSObjects(c.ctx, batch)
-		if err != nil {
-			return nil, markRefsUnchanged(err)
-		}
-		for index, pointer := range batch {
-			if !isStored[index] {
-				missing = append(missing, pointer)
-			}
-		}
-	}
-	return missing, nil
-}
-
-// markRefsUnchanged converts the unknown outcome of a step that precedes a merge.
-func markRefsUnchanged(err error) error {
-	if status.GetCode(err) == status.OutcomeUnknown {
-		return status.Errorf(status.Unavailable, "copy the LFS objects of the source: %v; no ref was changed", err)
-	}
-	return err
-}
-
-func (s *Server) copyLFSObject(c *call, record *model.Repository, source mergeSource, pointer lfs.Pointer) error {
-	content, err := s.findLFSContent(c, source.target, pointer.OID)
-	if err != nil {
-		return err
-	}
-	reader, writer := io.Pipe()
-	sent := make(chan error, 1)
-	go func() {
-		err := content.SendRange(c.ctx, writer, 0, content.Size, nil)
-		writer.CloseWithError(err)
-		sent <- err
-	}()
-	err = c.UploadLFSObject(c.ctx, record, source.format, pointer, reader)
-	reader.Close()
-	if sendErr := <-sent; status.GetCode(err) == status.Invalid && sendErr != nil {
-		return newInterruptedError(sendErr)
-	}
-	return err
 }

@@ -37,7 +37,11 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 		}
 	}
 	if missingCount == 0 {
-		return c.Push(c.ctx, request)
+		transfer, err := s.planLFSTransfer(c, record, source, request)
+		if err != nil {
+			return nil, err
+		}
+		return s.pushWithLFSObjects(c, record, source, *request, transfer, func(request shardapi.PushRequest) (*model.PushResult, error) { return c.Push(c.ctx, &request) })
 	}
 	// An attempt to share pins the parent's version for the lifetime of the fork, even if it fails.
 	strategy := request.Landing.Strategy
@@ -59,13 +63,35 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 		return nil, err
 	}
 	defer stream.Close()
-	if mayShare && missingCount <= maxCopiedCommits && stream.Size(false) > model.MaxInlinePackBytes {
+	isLarge := missingCount > maxCopiedCommits || stream.Size(false) > model.MaxInlinePackBytes
+	if mayShare && missingCount <= maxCopiedCommits && isLarge {
+		if result, err := s.pushSharingParent(c, source, *request); result != nil || err != nil {
+			return result, err
+		}
+	}
+	transfer, err := s.planLFSTransfer(c, record, source, request)
+	if err != nil {
+		return nil, err
+	}
+	if mayShare && !isLarge && stream.Size(false)+transfer.measureCopies(source) > model.MaxInlinePackBytes {
 		if result, err := s.pushSharingParent(c, source, *request); result != nil || err != nil {
 			return result, err
 		}
 	}
 	request.Landing.HidesReplacedCommits = strategy == model.StrategySquash || strategy == model.StrategyRebase
-	result, err := s.pushWithLFSObjects(c, record, *request, source, common, stream)
+	isStreamUsed := false
+	result, err := s.pushWithLFSObjects(c, record, source, *request, transfer, func(request shardapi.PushRequest) (*model.PushResult, error) {
+		if !isStreamUsed {
+			isStreamUsed = true
+			return s.pushObjects(c, request, source, common, stream)
+		}
+		reopened, err := s.openMissingObjects(c, source, common)
+		if err != nil {
+			return nil, err
+		}
+		defer reopened.Close()
+		return s.pushObjects(c, request, source, common, reopened)
+	})
 	// A copy is validated again, which fails for an object that the parent has admitted.
 	if mayShare && err == nil && strings.Contains(result.UnpackError, protocol.AdmitObjectsOption) {
 		request.Landing.HidesReplacedCommits = false
@@ -74,35 +100,6 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 		}
 	}
 	return result, err
-}
-
-// pushWithLFSObjects is pushObjects, preceded by the LFS objects that the target lacks. Those would stay, and turn
-// on require_lfs_objects, so they are copied only after a dry run of the merge.
-func (s *Server) pushWithLFSObjects(c *call, record *model.Repository, request shardapi.PushRequest, source mergeSource, common []string,
-	stream *packstream.Stream) (*model.PushResult, error) {
-	missing, err := s.listMissingLFSObjects(c, source, common, request.Landing.Strategy == model.StrategySquash)
-	if err != nil {
-		return nil, err
-	}
-	if len(missing) == 0 {
-		return s.pushObjects(c, request, source, common, stream)
-	}
-	dryRun := request
-	dryRun.Landing = new(*request.Landing)
-	dryRun.Landing.IsDryRun = true
-	if result, err := s.pushObjects(c, dryRun, source, common, stream); err != nil || cmp.Or(result.Rejections...) != protocol.DryRunReason {
-		return result, markRefsUnchanged(err)
-	}
-	for _, pointer := range missing {
-		if err := s.copyLFSObject(c, record, source, pointer); err != nil {
-			return nil, markRefsUnchanged(err)
-		}
-	}
-	if stream, err = s.openMissingObjects(c, source, common); err != nil {
-		return nil, err
-	}
-	defer stream.Close()
-	return s.pushObjects(c, request, source, common, stream)
 }
 
 // pushObjects pushes request with stream, which is the result of openMissingObjects.

@@ -50,6 +50,8 @@ type Collection struct {
 	IsImmediate bool
 	// Time is in Unix seconds. The protections of LFS objects that last beyond it apply.
 	Time int64
+	// OverridesProtections keeps those protections, but not their objects. A push that relies on one is then rejected.
+	OverridesProtections bool
 	// OpenChangeTable, which may be nil, lets the forks of one ancestor share a walk of its history.
 	OpenChangeTable revwalk.ChangeTableOpener
 }

@@ -14,6 +14,7 @@ import (
 )
 
 // A collection keeps a visible LFS object if it keeps a pointer blob to it visible, or if a protection of it has not ended.
+// Only a prune overrides a protection.
 // A protection that has ended is no garbage by itself. It disappears when its pack is rewritten for another reason.
 
 // selectLFSEntries adds to reachable the LFS entries that have to stay, unless they stay visible through newRoot.
@@ -77,10 +78,12 @@ func (c *Collection) addProtectedObjects(plan *Plan, visible *odb.Store) {
 	var protected revwalk.Set
 	for location := range selectVisible(visible, iterateLFSPacks(c.Store, 0)) {
 		if key, until := lfsstore.GetProtection(c.Store, location); until > max(c.Time, 0) {
+			if protected.Add(findOldest(c.Store, location)); c.OverridesProtections {
+				continue
+			}
 			found := lfsstore.FindByKey(c.Store, key)
 			plan.DefersGarbage = plan.DefersGarbage || len(found.Parts) > 0 && !plan.lfsEntries.Contains(found.Parts[0])
 			found.AddTo(&protected)
-			protected.Add(findOldest(c.Store, location))
 		}
 	}
 	plan.lfsEntries.AddAll(&protected)

@@ -3,6 +3,7 @@ package product
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -296,7 +297,7 @@ func TestLFS_collectionKeepsObjectsThatAreReferencedOrProtected(t *testing.T) {
 	f.requireNoLFSObjects("team/fork", abandoned)
 
 	node.Stop()
-	node.Command = append(node.Command, "--lfs-protection=24h")
+	node.Command = append(node.Command, "--lfs-protection=24h", "--unreachable-retention=0s")
 	node.Start()
 	node.WaitUntilReady()
 	f.uploadLFSObject("team/app", abandoned)
@@ -306,7 +307,13 @@ func TestLFS_collectionKeepsObjectsThatAreReferencedOrProtected(t *testing.T) {
 	emptied := testcluster.NewWorkTree(t)
 	emptied.CommitFile("README", nil)
 	emptied.RunGit("push", "--force", node.GetRemote("team/app"), "main")
-	node.Call("POST", "/v1/repos/team/app/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, nil)
+	testcluster.WaitUntil(t, func() error {
+		node.Call("POST", "/v1/repos/team/app/gc", api.GarbageCollectionRequest{Prune: api.PruneExpired}, nil)
+		if response := node.Send("GET", "/v1/repos/team/app/commits/"+author.RunGit("rev-parse", "main~"), nil); response.StatusCode != http.StatusNotFound {
+			return fmt.Errorf("the commit of the pointer has status %d", response.StatusCode)
+		}
+		return nil
+	})
 	node.DeleteRepository("team/app")
 	node.Call("POST", "/v1/repos/team/app/restore", nil, nil)
 	f.requireLFSObjects("team/app", kept, abandoned)

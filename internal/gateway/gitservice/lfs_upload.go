@@ -43,20 +43,27 @@ func (s *Service) CheckLFSUpload(repository *model.Repository, pointer lfs.Point
 }
 
 // UploadLFSObject returns once content, which has to be the object of pointer, is durable in repository, the
-// record of c.Target. format is the repository's, or the one that it is to adopt. It is safe to repeat.
-func (c *Call) UploadLFSObject(ctx context.Context, repository *model.Repository, format object.Format, pointer lfs.Pointer, content io.Reader) error {
-	if err := c.CheckLFSUpload(repository, pointer, 0); err != nil {
-		return err
-	}
+// record of c.Target. format is the repository's, or the one that it is to adopt. isCopy is lfs.Write.IsCopy. It is safe to repeat.
+func (c *Call) UploadLFSObject(ctx context.Context, repository *model.Repository, format object.Format, pointer lfs.Pointer, content io.Reader, isCopy bool) (err error) {
+	c.Target.ID = repository.State.ID
 	verifier := &lfsVerifier{source: content, pointer: pointer, digest: sha256.New()}
 	if pointer.Size == 0 && verifier.verifyEnd() != nil {
 		return verifier.err
 	}
-	request := shardapi.PushRequest{Target: c.Target, LFS: &lfs.Write{Pointers: []lfs.Pointer{pointer}, HasContent: true, Format: format}}
-	request.Target.ID = repository.State.ID
+	request := shardapi.PushRequest{Target: c.Target, LFS: &lfs.Write{Pointers: []lfs.Pointer{pointer}, HasContent: true, Format: format, IsCopy: isCopy}}
+	if limitErr := c.CheckLFSUpload(repository, pointer, 0); limitErr != nil {
+		// The repetition of an upload needs no space.
+		if isStored, err := c.ProtectLFSObjects(ctx, request.LFS.Pointers); err != nil || !isStored[0] {
+			return cmp.Or(err, limitErr)
+		}
+		if err := c.Reservation.BeginTransfer(ctx, fastReadBytes); err != nil {
+			return err
+		}
+		_, err = io.CopyN(io.Discard, verifier, pointer.Size)
+		return err
+	}
 	packReader, packBytes := request.LFS.NewPackReader(verifier)
 	var result *model.PushResult
-	var err error
 	if packBytes > model.MaxRowPackBytes || packBytes > model.MaxSmallPushBytes && repository.WouldPinRows() {
 		result, err = c.pushSpooledLFSPack(ctx, repository, request, packReader)
 	} else {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
+	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +13,7 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestParsePointer_acceptsWhatGitLFSDownloads(t *testing.T) {
@@ -33,6 +36,31 @@ func TestParsePointer_acceptsWhatGitLFSDownloads(t *testing.T) {
 		_, isPointer := ParsePointer([]byte(text))
 		require.False(t, isPointer, text)
 	}
+}
+
+func TestDecodePointer_agreesWithGitLFS(t *testing.T) {
+	prerequisite.RequireProgram(t, "git-lfs")
+	random, hash := rand.New(rand.NewPCG(1, 0)), "sha256:"+OID{1}.String()
+	canonical := []string{"version " + currentVersion, "oid " + hash, "size 5"}
+	others := append([]string{"", " ", "size 0", "size +5", "size 5\r", "ext-0-a " + hash, "ext-0-b " + hash, "ext-1-b " + hash, "ext-1-b text", "ext-10-a " + hash}, canonical...)
+	counts := map[bool]int{}
+	for range 150 {
+		lines := slices.Clone(canonical)
+		for range 1 + random.IntN(2) {
+			index := random.IntN(len(lines) + 1)
+			lines = slices.Replace(lines, index, min(index+random.IntN(3)/2, len(lines)), others[random.IntN(len(others))])
+		}
+		blob := []byte(strings.Join(lines, []string{"\n", "\r\n"}[random.IntN(2)]) + "\n")
+		check := exec.CommandContext(t.Context(), "git-lfs", "pointer", "--check", "--stdin")
+		check.Dir, check.Stdin = t.TempDir(), bytes.NewReader(blob)
+		pointer, isPointer := DecodePointer(blob)
+		require.Equal(t, check.Run() == nil, isPointer, "%q", blob)
+		if counts[isPointer]++; isPointer && pointer.Size > 0 {
+			linked, isLink := ParseLink(blob)
+			require.True(t, isLink && linked == pointer, "a collection would remove the object of %q", blob)
+		}
+	}
+	require.Len(t, counts, 2)
 }
 
 func TestParsePointer_neverInventsAnObject(t *testing.T) {

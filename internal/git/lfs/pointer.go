@@ -7,9 +7,11 @@ package lfs
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -52,8 +54,50 @@ func (p Pointer) Encode() []byte {
 	return fmt.Appendf(nil, "version %s\noid sha256:%s\nsize %d\n", currentVersion, p.OID, p.Size)
 }
 
-// ParsePointer accepts every blob for which git-lfs would download an object, canonical or not.
+// extensionLine matches a line that names an extension, and captures its key and its priority.
+var extensionLine = regexp.MustCompile(`^(ext-(\d)-\w[^ ]*) sha256:[0-9a-f]{64}$`)
+
+// DecodePointer accepts exactly the blobs that git-lfs replaces in a checkout, canonical or not. It replaces one
+// of size 0 by an empty file, for which it needs no object.
+func DecodePointer(blob []byte) (pointer Pointer, isPointer bool) {
+	if len(blob) > MaxPointerBytes || !bytes.Contains(blob, []byte("oid sha256:")) {
+		return Pointer{}, false
+	}
+	prefixes := [...]string{"version ", "oid sha256:", "size "}
+	var values []string
+	extensionKeys := map[string]string{}
+	for line := range strings.Lines(string(bytes.TrimSpace(blob))) {
+		if line = strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r"); line == "" {
+			continue
+		}
+		if len(values) == len(prefixes) {
+			return Pointer{}, false
+		}
+		if value, isNext := strings.CutPrefix(line, prefixes[len(values)]); isNext {
+			values = append(values, value)
+		} else if match := extensionLine.FindStringSubmatch(line); match != nil && cmp.Or(extensionKeys[match[2]], match[1]) == match[1] {
+			extensionKeys[match[2]] = match[1]
+		} else {
+			return Pointer{}, false
+		}
+	}
+	if len(values) < len(prefixes) || !slices.Contains(versions, values[0]) {
+		return Pointer{}, false
+	}
+	oid, oidErr := ParseOID(values[1])
+	size, sizeErr := strconv.ParseInt(values[2], 10, 64)
+	return Pointer{OID: oid, Size: size}, oidErr == nil && sizeErr == nil && size >= 0
+}
+
+// ParsePointer accepts exactly the blobs for which git-lfs would download an object.
 func ParsePointer(blob []byte) (pointer Pointer, isPointer bool) {
+	pointer, isPointer = DecodePointer(blob)
+	return pointer, isPointer && pointer.Size > 0
+}
+
+// ParseLink returns the object that blob keeps stored and visible. Unlike ParsePointer, it accepts repeated and
+// unsorted keys. Release 0.5 served the objects of such blobs, so a collection must not remove them.
+func ParseLink(blob []byte) (pointer Pointer, isPointer bool) {
 	if len(blob) > MaxPointerBytes || !bytes.Contains(blob, []byte("oid sha256:")) {
 		return Pointer{}, false
 	}

@@ -5,6 +5,7 @@ package lfsstore
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/object"
@@ -84,6 +85,21 @@ func GetProtection(store *odb.Store, location odb.Location) (key object.ID, unti
 	return lfs.MaskProtection(store.GetID(location), tag), int64(tag)
 }
 
+// ListProtectionEnds returns the distinct ends, after the Unix time now, of the protections in store.
+func ListProtectionEnds(store *odb.Store, now int64) (ends []uint32) {
+	for _, stored := range store.ListPacks() {
+		if !stored.Index.HasLFSEntries() {
+			continue
+		}
+		for position := range stored.Index.Len() {
+			if tag := stored.Index.GetLFSTag(position); int64(tag) > max(now, lfs.LaterPartTag) && !slices.Contains(ends, tag) {
+				ends = append(ends, tag)
+			}
+		}
+	}
+	return ends
+}
+
 // IteratePacks yields every entry of the packs [first, end) of store.
 func IteratePacks(store *odb.Store, first, end int) iter.Seq[odb.Location] {
 	return func(yield func(odb.Location) bool) {
@@ -97,8 +113,12 @@ func IteratePacks(store *odb.Store, first, end int) iter.Seq[odb.Location] {
 	}
 }
 
-// ReadPointer reports whether location has a pointer blob. It keeps no memory.
+// ReadPointer returns the result of lfs.DecodePointer for the object at location. It keeps no memory.
 func ReadPointer(store *odb.Store, location odb.Location) (pointer lfs.Pointer, isPointer bool, err error) {
+	return parseBlob(store, location, lfs.DecodePointer)
+}
+
+func parseBlob(store *odb.Store, location odb.Location, parse func([]byte) (lfs.Pointer, bool)) (pointer lfs.Pointer, isPointer bool, err error) {
 	if store.GetType(location) != object.TypeBlob {
 		return pointer, false, nil
 	}
@@ -110,14 +130,14 @@ func ReadPointer(store *odb.Store, location odb.Location) (pointer lfs.Pointer, 
 		return pointer, false, err
 	}
 	defer buffer.Release()
-	pointer, isPointer = lfs.ParsePointer(content)
+	pointer, isPointer = parse(content)
 	return pointer, isPointer, store.GetAccount().Spend(lookupWorkBytes)
 }
 
-// VisitPointers calls visit with each pointer blob among locations, until that fails.
+// VisitPointers calls visit with each blob among locations that lfs.ParseLink accepts, until that fails.
 func VisitPointers(ctx context.Context, store *odb.Store, locations iter.Seq[odb.Location], visit func(odb.Location, lfs.Pointer) error) error {
 	for location := range locations {
-		pointer, isPointer, err := ReadPointer(store, location)
+		pointer, isPointer, err := parseBlob(store, location, lfs.ParseLink)
 		if err == nil && isPointer {
 			err = visit(location, pointer)
 		}

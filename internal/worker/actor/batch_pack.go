@@ -132,9 +132,6 @@ func (d *effectBuilder) addBatchPack(ctx context.Context, request *actorapi.Prep
 	if err != nil {
 		return false, err
 	}
-	if reason, err := d.findDanglingPointer(ctx, d.store.WithPack(opened)); reason != "" || err != nil { // The setting may be new.
-		return false, err
-	}
 	d.store = d.store.WithPack(opened).WithLookupCache()
 	d.addPack(work.Pack, d.nextOrdinal)
 	d.nextOrdinal++

@@ -42,6 +42,8 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		DependentCounts: request.DependentCounts, IsImmediate: request.IsImmediate, Time: request.Time / 1000, OpenChangeTable: h.newInheritedTableOpener(ctx, store, inherited),
 	}
 	input.FirstPacks = listFirstPacks(inherited)
+	// An owner of release 0.5 would acknowledge a push that relies on an overridden protection.
+	input.OverridesProtections = request.IsImmediate && stage.ClusterVersion >= model.ClusterVersion6
 	if err := budget.FromContext(ctx).Spend(measurePacks(store.ListPacks()[input.FirstPacks[input.MinKeptCount]:]) / copySpeedup); err != nil {
 		return nil, err
 	}

@@ -338,6 +338,10 @@ func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[strin
 	}
 	commitLatePush, commitLateBatchPack := r.preparePush(true), r.prepareBatchPack(counts)
 	collection, pushCount := r.stageCollection(request), random.IntN(5)/2
+	earlierProtections := maps.Clone(r.lfs.protectedUntil)
+	if request.IsImmediate {
+		clear(r.lfs.protectedUntil)
+	}
 	for range pushCount {
 		r.writeLFSObjects(t)
 		// The assertions below accept more if pushCount is above 0, so each iteration must commit a push.
@@ -350,6 +354,10 @@ func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[strin
 	require.True(t, isApplied || pushCount > 0 || collection.PendingPack == nil)
 	if request.IsImmediate && isApplied {
 		r.retained = r.listReachable()
+	} else if collection.PendingPack != nil {
+		for index, until := range earlierProtections {
+			r.lfs.protectedUntil[index] = max(r.lfs.protectedUntil[index], until)
+		}
 	}
 	r.check(t)
 	if request.IsImmediate && pushCount == 0 {

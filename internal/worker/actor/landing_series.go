@@ -133,9 +133,6 @@ func (d *effectBuilder) acceptSeries(ctx context.Context, series *merge.Series, 
 	} else if err != nil {
 		return nil, err
 	}
-	if reason, err := d.findDanglingPointer(ctx, extended); reason != "" || err != nil {
-		return nil, err
-	}
 	series.CacheTrees(extended)
 	d.store.EvictBases(extended.GetNewestIndex(), true)
 	d.addPack(&layer.Pack{Data: data, Index: index}, d.nextOrdinal)

@@ -2,19 +2,13 @@ package actor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"path"
 	"runtime"
 
 	"gitfleet/internal/git/lfs"
-	"gitfleet/internal/git/lfsstore"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
-	"gitfleet/internal/git/pack"
-	"gitfleet/internal/git/protocol"
-	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
@@ -47,7 +41,7 @@ func (d *effectBuilder) addLFSWrite(ctx context.Context, mutationIndex int, muta
 		if write.Format != format {
 			return model.PushResult{UnpackError: "the repository's object format changed during the upload"}, nil
 		}
-		d.change.HasLFSUpload = true
+		d.change.HasLFSUpload = d.change.HasLFSUpload || !write.IsCopy
 		return model.PushResult{}, d.addLFSPack(ctx, write, &layer.Pack{Data: mutation.Pack, DataExtent: mutation.LFSExtent}, mutationIndex)
 	}
 	result := model.PushResult{Rejections: make([]string, len(write.Pointers))}
@@ -90,139 +84,19 @@ func (d *effectBuilder) addLFSPack(ctx context.Context, write *lfs.Write, added 
 	return nil
 }
 
-// requiresLFSObjects reports whether the setting holds after the mutations so far.
-func (d *effectBuilder) requiresLFSObjects() bool {
-	return d.state.LFSMode.Advance(&d.change) == model.LFSRequired
-}
-
-// errDanglingPointer ends a search at its first result.
-var errDanglingPointer = errors.New("found a dangling pointer")
-
-// findDanglingPointer returns the reason to reject store, which extends d.store, if the repository requires
-// LFS objects and a new blob points to one that it lacks.
-func (d *effectBuilder) findDanglingPointer(ctx context.Context, store *odb.Store) (reason string, err error) {
-	if !d.requiresLFSObjects() {
-		return "", nil
-	}
-	firstPack := len(d.store.ListPacks())
-	added := lfsstore.IteratePacks(store, firstPack, len(store.ListPacks()))
-	err = visibility.NewChecker(ctx, store).VisitDanglingPointers(added, func(blob odb.Location, pointer lfs.Pointer) error {
-		id := store.GetID(blob)
-		if _, isOld, err := visibility.NewChecker(ctx, d.store).Find(id); isOld || err != nil {
-			return err
-		}
-		name, err := findAddedPath(store, firstPack, id)
-		if err != nil {
-			return err
-		}
-		reason = fmt.Sprintf("%s: %.1000q points to %s of %d bytes; upload it with git lfs push --all, or turn require_lfs_objects off",
-			protocol.MissingLFSObjectReason, name, pointer.OID, pointer.Size)
-		return errDanglingPointer
-	})
-	if errors.Is(err, errDanglingPointer) {
-		err = nil
-	}
-	return reason, err
-}
-
-// findAddedPath returns a path of the blob id in a commit of the packs from firstPack, or else the id.
-// Only their trees can lead to a new blob.
-func findAddedPath(store *odb.Store, firstPack int, id object.ID) (string, error) {
-	type directory struct {
-		name string
-		id   object.ID
-	}
-	var pending []directory
-	for location := range lfsstore.IteratePacks(store, firstPack, len(store.ListPacks())) {
-		if store.GetType(location) == object.TypeCommit {
-			pending = append(pending, directory{id: store.ListPacks()[location.Pack].Index.GetID(store.GetCommit(location).Tree)})
-		}
-	}
-	var visited revwalk.Set
-	added := odb.NewStore(store.GetFormat(), store.GetCache(), store.ListPacks()[firstPack:])
-	for len(pending) > 0 {
-		next := pending[len(pending)-1]
-		pending = pending[:len(pending)-1]
-		location, isAdded := added.Find(next.id)
-		if !isAdded || !visited.Add(location) {
-			continue
-		}
-		content, buffer, err := store.Load(odb.Location{Pack: firstPack + location.Pack, Position: location.Position}, store.NewSpace(pack.MaxMetadataBytes))
-		if err != nil {
-			return "", err
-		}
-		name := ""
-		for entries := store.GetFormat().IterateTree(content); name == "" && entries.Next(); {
-			if entry := &entries.Entry; entry.GetID() == id {
-				name = path.Join(next.name, string(entry.Name))
-			} else if entry.Mode.GetType() == object.TypeTree {
-				pending = append(pending, directory{path.Join(next.name, string(entry.Name)), entry.GetID()})
-			}
-		}
-		if buffer.Release(); name != "" {
-			return name, nil
-		}
-	}
-	return id.String(), nil
-}
-
-// checkLFSObjects rejects every update that is no deletion, because the packs would be stored whole.
-func (p *push) checkLFSObjects(ctx context.Context) error {
-	if p.isRejected() {
-		return nil
-	}
-	reason, err := p.effectBuilder.findDanglingPointer(ctx, p.store)
-	for index, update := range p.iterateRemaining {
-		if !update.New.IsZero() {
-			p.rejectUpdate(index, reason)
-		}
-	}
-	return err
-}
-
 var errDanglingHistory = status.Errorf(status.Invalid, "the parent is a restricted fork, and one of its commits points to an LFS object that it lacks; upload that object, or omit ref and commit")
 
-// canShareLFSObjects reports whether the fork may become updated, in which source is the root of the layers of parent.
-// That must reveal no object that parent hides, and add no pointer that the fork's setting forbids.
-// Sharing counts as an upload if it adds pointers, none of which is dangling.
-func (d *effectBuilder) canShareLFSObjects(ctx context.Context, updated *odb.Store, parent model.Lineage, source object.ID) (bool, error) {
-	if parent.RestrictedCount > 0 {
-		store, err := d.host.openLineage(ctx, d.state.Format, parent)
-		if err != nil {
-			return false, err
-		}
-		defer runtime.KeepAlive(store)
-		if isSafe, err := visibility.NewChecker(ctx, store).CanRestrictTo(source); !isSafe {
-			return false, err
-		}
-	}
-	isRequired := d.requiresLFSObjects()
-	if !isRequired && (d.state.LFSMode != model.LFSUnset || !lfsstore.HasEntries(updated.ListPacks())) {
+// canShareLFSObjects reports whether source may become the root of the layers of parent, which must reveal no object that parent hides.
+func (d *effectBuilder) canShareLFSObjects(ctx context.Context, parent model.Lineage, source object.ID) (bool, error) {
+	if parent.RestrictedCount == 0 {
 		return true, nil
 	}
-	tip, err := updated.Locate(source)
-	history := &revwalk.Range{Include: []odb.Location{tip}}
-	for ref := range d.refs.Iterate(protocol.BranchPrefix) {
-		if branch, found := updated.Find(ref.ID); found {
-			history.Exclude = append(history.Exclude, branch)
-		}
+	store, err := d.host.openLineage(ctx, d.state.Format, parent)
+	if err != nil {
+		return false, err
 	}
-	var added revwalk.Selection
-	if err == nil {
-		err = revwalk.NewWalker(updated, revwalk.NewContextMonitor(ctx)).SelectRange(&added, history, protocol.Filter{})
-	}
-	if err == nil {
-		err = visibility.NewChecker(ctx, updated).VisitDanglingPointers(added.Objects.All(), func(odb.Location, lfs.Pointer) error { return errDanglingPointer })
-	}
-	if errors.Is(err, errDanglingPointer) {
-		return !isRequired, nil
-	}
-	if err == nil && !isRequired {
-		var linked revwalk.Set
-		linked, err = lfsstore.SelectLinked(ctx, updated, added.Objects.All())
-		d.change.HasLFSUpload = linked.Len() > 0
-	}
-	return err == nil, err
+	defer runtime.KeepAlive(store)
+	return visibility.NewChecker(ctx, store).CanRestrictTo(source)
 }
 
 // hasLFSObject reports whether one of ids is the SHA-256 of a visible LFS object.

@@ -65,7 +65,7 @@ func TestHost_collectionYieldsToAConcurrentUseOfAnLFSObject(t *testing.T) {
 	for name, use := range map[string]actorapi.Mutation{"pointer": newBranchPush("main", encodeLFSPointer(0)), "answer": newLFSWrite(0, false, 300)} {
 		r := newTestNode(t).createRepository()
 		r.push(newLFSWrite(0, true, 100))
-		require.Nil(t, r.stageCollection(actorapi.CollectionRequest{IsImmediate: true, Time: 99_000}).PendingPack, "the upload is protected")
+		require.Nil(t, r.stageCollection(actorapi.CollectionRequest{MarkSeq: r.state.Seq, HasExpiredMark: true, Time: 99_000}).PendingPack, "the upload is protected")
 		collection := r.stageCollection(actorapi.CollectionRequest{IsImmediate: true, Time: 200_000})
 		require.NotNil(t, collection.PendingPack)
 		require.NotNil(t, r.push(use).Effect)

@@ -64,7 +64,7 @@ func (d *effectBuilder) loadUpdatedVersion(ctx context.Context, mutation *actora
 	parentRef, _ := parentRefs.Find(mutation.Landing.ParentRef)
 	isValid, err := descendsFrom(ctx, store, cmp.Or(parentRef.Peeled, parentRef.ID), source)
 	if isValid {
-		isValid, err = d.canShareLFSObjects(ctx, store, parent, source)
+		isValid, err = d.canShareLFSObjects(ctx, parent, source)
 	}
 	if isValid && old.RestrictedCount > 0 {
 		if isValid, err = replacesRestriction(ctx, store, &old); isValid {

@@ -36,6 +36,8 @@ type push struct {
 	replacesPushedPack bool
 	// reducedStore is nil unless pendingPack.IsReduced. It is store without the pushed pack, and ends with any reduced pack.
 	reducedStore *odb.Store
+	// countsAsLFSUpload is set if accepting the push turns on require_lfs_objects.
+	countsAsLFSUpload bool
 }
 
 // addPush decides a mutation. The checks that need no objects come first, so that the
@@ -66,18 +68,36 @@ func (p *push) decideTargets(ctx context.Context, work *pendingPack) (model.Push
 	if err != nil {
 		return model.PushResult{}, err
 	}
-	if options := p.mutation.Landing; options != nil && options.IsDryRun {
-		for index := range p.iterateRemaining {
-			p.rejectUpdate(index, protocol.DryRunReason)
-		}
-	}
-	if err := cmp.Or(p.chargeChanges(), p.checkLFSObjects(ctx)); err != nil {
+	if err := cmp.Or(p.chargeChanges(), p.checkLFSPointers(ctx)); err != nil {
 		return model.PushResult{}, err
 	}
-	if p.checkCreations(changes); !p.isRejected() {
+	switch p.checkCreations(changes); {
+	case p.isRejected():
+	case p.isDryRun():
+		err = p.measureChanges(ctx, changes, work)
+	default:
 		err = p.acceptChanges(ctx, changes, work)
 	}
 	return p.getResult(), err
+}
+
+func (p *push) isDryRun() bool { return p.mutation.Landing != nil && p.mutation.Landing.IsDryRun }
+
+// measureChanges is acceptChanges for a dry run, which has one landing. Unless that changes nothing, it
+// records what the landing would store, and rejects it.
+func (p *push) measureChanges(ctx context.Context, changes []layer.RefChange, work *pendingPack) error {
+	d, saved := p.effectBuilder, *p.effectBuilder
+	defer func() { *d = saved }()
+	if err := p.acceptChanges(ctx, changes, work); err != nil || len(d.effect.Changes) == len(saved.effect.Changes) {
+		return err
+	}
+	landing := &p.landings[0]
+	for _, added := range d.effect.AddedPacks[len(saved.effect.AddedPacks):] {
+		landing.PackBytes += added.GetSize()
+	}
+	landing.RefBytes = d.inherited.measureAddedRefs(d.refs)
+	p.rejectUpdate(landing.UpdateIndex, protocol.DryRunReason)
+	return nil
 }
 
 // chargeChanges accounts for the search for conflicting names, and for merging the changes into
@@ -196,6 +216,7 @@ func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, wor
 	}
 	d.addRefChanges(accepted)
 	d.adoptDefaultBranch(accepted)
+	d.change.HasLFSUpload = d.change.HasLFSUpload || p.countsAsLFSUpload
 	return nil
 }
 

@@ -1,7 +1,9 @@
 package content
 
 import (
+	"bytes"
 	"io"
+	"slices"
 
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/lfs"
@@ -14,9 +16,10 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-// fileContent is a blob, or the LFS object that replaces it if that has parts.
+// fileContent is a blob or, with isLFS, the LFS object that replaces it. That has no parts if size is 0.
 type fileContent struct {
 	blob      odb.Location
+	isLFS     bool
 	lfsObject lfsstore.Object
 	size      int64
 }
@@ -31,6 +34,9 @@ func (r *request) findFileContent(path string, blob odb.Location) (fileContent, 
 	if !isPointer || err != nil {
 		return file, err
 	}
+	if pointer.Size == 0 {
+		return fileContent{isLFS: true}, nil
+	}
 	objects, err := r.view.Visibility.FindLFSObjects([]lfs.OID{pointer.OID})
 	if err != nil {
 		return file, err
@@ -38,12 +44,12 @@ func (r *request) findFileContent(path string, blob odb.Location) (fileContent, 
 	if !objects[0].Matches(pointer) {
 		return file, status.Errorf(status.NotFound, "%.1000q points to the LFS object %s, which the repository lacks", path, pointer.OID)
 	}
-	return fileContent{lfsObject: objects[0], size: pointer.Size}, nil
+	return fileContent{isLFS: true, lfsObject: objects[0], size: pointer.Size}, nil
 }
 
 // copyFile streams file through buffer, which may be nil.
 func (r *request) copyFile(output io.Writer, file fileContent, buffer []byte) error {
-	if len(file.lfsObject.Parts) == 0 {
+	if !file.isLFS {
 		return r.copyBlob(output, file.blob, buffer)
 	}
 	if err := r.account.Spend(file.size); err != nil {
@@ -116,9 +122,8 @@ func (r *request) sendLFSPointers() error {
 	if err := r.decodeBody(&query); err != nil {
 		return err
 	}
-	pointers := []lfs.Pointer{}
 	if !lfsstore.HasEntries(r.store.ListPacks()) {
-		return r.sendJSON(pointers)
+		return r.sendJSON(nil)
 	}
 	added, err := r.selectAddedObjects(query)
 	if err != nil {
@@ -133,12 +138,21 @@ func (r *request) sendLFSPointers() error {
 		return err
 	}
 	added.RemoveAll(&dangling)
+	const pointerBytes = 128 // This covers the growth of the slice.
+	pointers := []lfs.Pointer{}
 	err = lfsstore.VisitPointers(r.ctx, r.store, added.All(), func(_ odb.Location, pointer lfs.Pointer) error {
-		if pointers = append(pointers, pointer); len(pointers) > actorapi.MaxMergedLFSObjects {
-			return status.Errorf(status.LimitExceeded, "the merge would copy over %d LFS objects; push the commits with git", actorapi.MaxMergedLFSObjects)
+		if query.After != nil && bytes.Compare(pointer.OID[:], query.After[:]) <= 0 {
+			return nil
 		}
-		return r.chargeItem(0)
+		pointers = append(pointers, pointer)
+		return r.account.Charge(pointerBytes)
 	})
+	slices.SortFunc(pointers, func(a, b lfs.Pointer) int { return bytes.Compare(a.OID[:], b.OID[:]) })
+	pointers = slices.Compact(pointers)
+	pointers = pointers[:min(len(pointers), actorapi.LFSPointersPageSize)]
+	for index := 0; index < len(pointers) && err == nil; index++ {
+		err = r.chargeItem(0)
+	}
 	if err != nil {
 		return err
 	}

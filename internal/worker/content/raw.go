@@ -36,7 +36,7 @@ func (r *request) sendRawFile() error {
 	}
 	r.pinRevisions(map[string]odb.Location{"ref": source})
 	header, tag := r.writer.Header(), `"`+id.String()+`"`
-	if len(file.lfsObject.Parts) > 0 {
+	if file.isLFS {
 		tag = `"` + id.String() + `-lfs"`
 	}
 	header.Set("ETag", tag)
@@ -70,7 +70,7 @@ func (r *request) copyRange(file fileContent, offset, length int64) error {
 		_, err := r.Write(nil)
 		return err
 	}
-	if len(file.lfsObject.Parts) > 0 {
+	if file.isLFS {
 		err := r.account.Spend(length)
 		if err == nil {
 			_, err = io.CopyN(r, lfsstore.NewReaderFrom(r.store, file.lfsObject, offset), length)
