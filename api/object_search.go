@@ -26,6 +26,8 @@ type ObjectSearchPage struct {
 	// HolderRepos has the repositories behind Holders, in the same order.
 	HolderRepos []RepositoryReference `json:"holder_repos,omitempty"`
 	// Unsearched names the repositories that could not be searched, and so may have one.
-	Unsearched []string   `json:"unsearched"`
-	NextCursor NullString `json:"next_cursor"`
+	Unsearched []string `json:"unsearched"`
+	// SetAside, on the first page, has the copies of the namespace that only a salvage reads. They may have one too.
+	SetAside   []SetAsideCopy `json:"set_aside,omitempty"`
+	NextCursor NullString     `json:"next_cursor"`
 }

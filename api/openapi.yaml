@@ -893,6 +893,7 @@ components:
         holders: { type: array, items: { type: string }, description: The names of the repositories that have at least one of the objects. }
         holder_repos: { type: array, items: { $ref: "#/components/schemas/RepositoryReference" }, description: "The repositories behind those names. Absent if there are none." }
         unsearched: { type: array, items: { type: string }, description: "The names of the repositories that could not be searched, and so may have one." }
+        set_aside: { type: array, items: { $ref: "#/components/schemas/SetAsideCopy" }, description: "On the first page, the copies of the namespace that only a salvage reads. They may have one too. Absent if there are none." }
         next_cursor: { type: string, nullable: true }
     LabelRequest:
       type: object
@@ -1228,7 +1229,16 @@ components:
       properties:
         recovery_id: { type: string, description: "A banned node answers 502 to a request that has this value in X-Gitfleet-Recovery-Id." }
         lost_shards: { type: array, items: { type: integer }, description: "They have no surviving replica, and must be recreated." }
-        unreadable_repositories: { type: array, items: { type: string }, description: "They have lost a pack or their database, and so have the forks that inherit it." }
+        unreadable_repositories: { type: array, items: { type: string }, description: "They have lost a pack or their database, or inherit a version that is unreadable or dropped." }
+        set_aside: { type: array, items: { $ref: "#/components/schemas/SetAsideCopy" }, description: "The repositories whose dropped writes a surviving disk still has. Absent if there are none." }
+    SetAsideCopy:
+      type: object
+      description: "A copy that a forced recovery has kept for a salvage, in `set-aside` in the data directory of a node. No purge or prune changes it."
+      required: [node]
+      properties:
+        node: { type: string }
+        name: { type: string, description: "Absent if the creation of the repository was dropped too." }
+        id: { type: string, description: "Absent if the node has not answered, and so may have any copy." }
     Recovery:
       type: object
       additionalProperties: false

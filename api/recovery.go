@@ -13,6 +13,18 @@ type RecoveryResult struct {
 	RecoveryID string `json:"recovery_id"`
 	// LostShards have no surviving replica, and must be recreated.
 	LostShards []uint32 `json:"lost_shards"`
-	// UnreadableRepositories have lost a pack or their database, and so have the forks that inherit it.
+	// UnreadableRepositories have lost a pack or their database, or inherit a version that is unreadable or dropped.
 	UnreadableRepositories []string `json:"unreadable_repositories"`
+	// SetAside has the repositories whose dropped writes a surviving disk still has.
+	SetAside []SetAsideCopy `json:"set_aside,omitempty"`
+}
+
+// SetAsideCopy is a repository whose dropped writes a forced recovery has kept for a salvage, in the subdirectory
+// set-aside of a node's data directory. No purge or prune changes that copy.
+type SetAsideCopy struct {
+	Node string `json:"node"`
+	// Name is empty if the creation of the repository was dropped too.
+	Name string `json:"name,omitempty"`
+	// ID is empty too if Node has not answered, and so may have any copy.
+	ID string `json:"id,omitempty"`
 }

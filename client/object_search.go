@@ -21,7 +21,7 @@ func (c *Client) SearchObjects(ctx context.Context, namespace string, ids []stri
 			return nil, err
 		}
 		total.Holders, total.Unsearched = append(total.Holders, page.Holders...), append(total.Unsearched, page.Unsearched...)
-		total.HolderRepos = append(total.HolderRepos, page.HolderRepos...)
+		total.HolderRepos, total.SetAside = append(total.HolderRepos, page.HolderRepos...), append(total.SetAside, page.SetAside...)
 		if page.NextCursor == "" {
 			return total, nil
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -56,5 +57,19 @@ func printRecoveryResult(table io.Writer, lost []string, result *api.RecoveryRes
 	for _, name := range result.UnreadableRepositories {
 		fmt.Fprintf(table, "unreadable\t%s\n", name)
 	}
+	printSetAsideCopies(table, result.SetAside)
 	fmt.Fprintf(table, "\nSet the recovery id as %s in each load balancer. `gitfleet salvage` exports a banned disk.\n", api.RecoveryIDHeader)
+	if len(result.SetAside)+len(result.UnreadableRepositories) > 0 {
+		fmt.Fprintln(table, "Salvage the disks of the surviving nodes before you purge a repository.")
+	}
+}
+
+func printSetAsideCopies(table io.Writer, copies []api.SetAsideCopy) {
+	for _, stored := range copies {
+		if stored.ID == "" {
+			fmt.Fprintf(table, "set aside\tunknown, because node %s does not answer\n", stored.Node)
+		} else {
+			fmt.Fprintf(table, "set aside\t%s on node %s\n", cmp.Or(stored.Name, "repository "+stored.ID), stored.Node)
+		}
+	}
 }

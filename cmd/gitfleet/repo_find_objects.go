@@ -43,7 +43,11 @@ func printObjectSearch(table io.Writer, result *api.ObjectSearchPage) {
 	for _, name := range result.Unsearched {
 		fmt.Fprintf(table, "unsearched\t%s\n", name)
 	}
-	if len(result.Holders)+len(result.Unsearched) == 0 {
+	printSetAsideCopies(table, result.SetAside)
+	if len(result.SetAside) > 0 {
+		fmt.Fprintln(table, "\nThose copies are not searched. Once they are salvaged, remove set-aside from the data directory of each such node.")
+	}
+	if len(result.Holders)+len(result.Unsearched)+len(result.SetAside) == 0 {
 		fmt.Fprintln(table, "no repository has these objects")
 	}
 }

@@ -90,7 +90,6 @@ func registerActorMethods(mux *transport.Mux, host *actor.Host, runCall callRunn
 	registerMethod(mux, runCall, actorapi.ListRefs, host.ListRefs)
 	registerMethod(mux, runCall, actorapi.SearchObjects, host.SearchObjects)
 	registerMethod(mux, runCall, actorapi.VerifyRefs, host.VerifyRefs)
-	registerMethod(mux, runCall, actorapi.DescribeLaterVersion, host.DescribeLaterVersion)
 	registerMethod(mux, runCall, actorapi.Fetch, host.Fetch)
 	registerMethod(mux, runCall, actorapi.Prepare, host.Prepare)
 	registerMethod(mux, runCall, actorapi.Ingest, host.Ingest)

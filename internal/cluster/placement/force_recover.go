@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"gitfleet/api"
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
@@ -39,6 +38,9 @@ func (s *Service) ForceRecover(ctx context.Context, names []string, survivorCoun
 	if err := s.checkSurvivors(surveyed); err != nil {
 		return err
 	}
+	if err := s.checkSurvivorReleases(surveyed); err != nil {
+		return err
+	}
 	if err := s.checkSurvivorCount(surveyed, survivorCount); err != nil {
 		return err
 	}
@@ -46,6 +48,15 @@ func (s *Service) ForceRecover(ctx context.Context, names []string, survivorCoun
 		return err
 	}
 	return s.recoverShards(ctx, surveyed)
+}
+
+// checkSurvivorReleases refuses a survivor of release 0.5, which would not set aside the writes that only its disk has.
+func (s *Service) checkSurvivorReleases(surveyed *survey) error {
+	outdated := slices.DeleteFunc(s.listSurvivors(surveyed), func(node model.NodeID) bool { return surveyed.supportedVersions[node] >= model.ClusterVersion6 })
+	if len(outdated) > 0 {
+		return status.Errorf(status.Conflict, "the release on %s can destroy writes that a recovery drops; upgrade every running node, and repeat the command", s.describeNodes(outdated))
+	}
+	return nil
 }
 
 // checkSurvivorCount compares the survey with the operator's inventory. Without a placement leader, no node can know
@@ -207,38 +218,4 @@ func (s *Service) handleBeginEpoch(_ context.Context, request *epochRequest) (*e
 		update.Retirements = request.Retirements
 		return update, nil
 	})
-}
-
-// DescribeLosses returns the shards and repositories that forced recoveries have left unusable.
-func (s *Service) DescribeLosses(ctx context.Context) (*api.RecoveryResult, error) {
-	result := &api.RecoveryResult{RecoveryID: s.GetRecoveryID(), LostShards: []uint32{}, UnreadableRepositories: []string{}}
-	surveyed := s.surveyNodes(ctx, nil)
-	_, lostShards := surveyed.listLeaderlessShards()
-	var mutex sync.Mutex
-	var calls errgroup.Group
-	calls.SetLimit(clientConcurrency)
-	for _, shard := range surveyed.view.Shards {
-		if slices.Contains(lostShards, shard.ID) {
-			result.LostShards = append(result.LostShards, uint32(shard.ID))
-		} else if shard.ID != model.SystemShard {
-			calls.Go(func() error {
-				return retryTransientErrors(ctx, func(ctx context.Context) error {
-					response, err := callLeader(ctx, s, shard.ID, listUnreadableMethod, s.newReplicaRequest(shard.ID))
-					if mutex.Lock(); err == nil {
-						result.UnreadableRepositories = append(result.UnreadableRepositories, response.Names...)
-					}
-					mutex.Unlock()
-					return err
-				})
-			})
-		}
-	}
-	err := calls.Wait()
-	slices.Sort(result.UnreadableRepositories)
-	return result, err
-}
-
-func (s *Service) handleListUnreadable(ctx context.Context, request *replicaRequest) (*nameList, error) {
-	names, err := s.Copies.ListUnreadableRepositories(ctx, request.Shard)
-	return &nameList{Names: names}, err
 }

@@ -36,7 +36,6 @@ var (
 var (
 	confirmRemovalMethod   = transport.NewMethod[replicaRequest, empty](26)
 	acceptExtentLossMethod = transport.NewMethod[replicaRequest, empty](150).WithTimeout(transport.ShortTimeout)
-	listUnreadableMethod   = transport.NewMethod[replicaRequest, nameList](39).WithTimeout(10 * time.Minute)
 )
 
 // Methods that the placement leader serves.
@@ -95,10 +94,6 @@ type forceRequest struct {
 	RecoveryID string `msg:"ri"`
 	// Survivors are the running holders of Shard.
 	Survivors []model.NodeID `msg:"sv"`
-}
-
-type nameList struct {
-	Names []string `msg:"n"`
 }
 
 // nodeKeys describes a node's keyring.Keyring without its secrets.

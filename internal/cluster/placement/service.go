@@ -49,8 +49,13 @@ type CopyGuard interface {
 	CheckRedundant(ctx context.Context, shard model.ShardID, former model.NodeID) error
 	// AcceptExtentLoss marks the extents that no reachable replica holds as lost, and returns their number.
 	AcceptExtentLoss(ctx context.Context, shard model.ShardID) (int, error)
-	// ListUnreadableRepositories returns the names of the repositories that forced recoveries have left unreadable.
-	ListUnreadableRepositories(ctx context.Context, shard model.ShardID) ([]string, error)
+	// ListUnreadableRepositories returns the names of the repositories that forced recoveries have left unreadable,
+	// and their ids together with those of deleted ones.
+	ListUnreadableRepositories(ctx context.Context, shard model.ShardID) ([]string, []model.RepoID, error)
+	// ListBrokenForks returns the names of the forks that inherit a dropped layer, one in lostShards, or an unreadable one of damaged.
+	ListBrokenForks(ctx context.Context, shard model.ShardID, lostShards []model.ShardID, damaged []model.RepoID) ([]string, error)
+	// ListSetAsideRecords returns the records of the databases that forced recoveries have set aside on this node.
+	ListSetAsideRecords() ([]model.Repository, error)
 }
 
 // Config holds the dependencies and settings of a Service.
@@ -148,6 +153,8 @@ func Start(config Config) *Service {
 	forceRecoverMethod.Handle(mux, s.handleForceRecover)
 	storeRecoveriesMethod.Handle(mux, s.handleStoreRecoveries)
 	listUnreadableMethod.Handle(mux, s.handleListUnreadable)
+	listBrokenForksMethod.Handle(mux, s.handleListBrokenForks)
+	listSetAsideMethod.Handle(mux, s.handleListSetAside)
 	acceptExtentLossMethod.Handle(mux, s.handleAcceptExtentLoss)
 	exemptVoterMethod.Handle(mux, s.handleExemptVoter)
 	recreateReplicaMethod.Handle(mux, s.handleRecreateReplica)

@@ -39,6 +39,15 @@ func (c *Catalog) GetDatabaseUpdate(repository *model.Repository) DatabaseUpdate
 	return DatabaseUpdate{Repo: repository.State.ID, Effects: c.GetLoggedEffects(repository)}
 }
 
+// GetPendingReleases returns the set of repositories whose release the last finished checkpoint lacks.
+func (c *Catalog) GetPendingReleases() map[model.RepoID]bool {
+	isPending := make(map[model.RepoID]bool, len(c.released))
+	for _, id := range c.released {
+		isPending[id] = true
+	}
+	return isPending
+}
+
 // NeedsCheckpoint reports whether activating some repository would replay too much of the log, or the feeds hold too much memory.
 func (c *Catalog) NeedsCheckpoint() bool { return c.needsCheckpoint }
 

@@ -2,19 +2,17 @@ package catalog
 
 import "gitfleet/internal/model"
 
-// A copied database can be ahead of its replica's log, and have pruned the catalog's version. If a forced recovery
-// ends the log there, the catalog advances to the version of that database. See journal/bugs/database-ahead-of-log.md.
+// Release 0.5 advanced a record to a database that a forced recovery had left ahead of the log. No node proposes
+// SkipEffects any more, but the logs of that release still replay. See journal/design/set-aside-databases.md.
 
-// CanSkipEffects reports whether a database that is ahead of repository, which may be nil, continues its history.
-// After an effect in a recovery epoch, that database can belong to the history which the recovery dropped.
-func CanSkipEffects(repository *model.Repository) bool {
+func canSkipEffects(repository *model.Repository) bool {
 	return repository != nil && (repository.Phase == model.Live || repository.Phase == model.Restorable) && len(repository.State.Epochs) == 0
 }
 
 func (c *Catalog) skipEffects(skip *SkipEffects, now int64) error {
 	later := &skip.Version
 	id, current := later.Layer.Repo, c.GetRepository(later.Layer.Repo)
-	if !CanSkipEffects(current) || current.State.Seq != skip.ExpectedSeq {
+	if !canSkipEffects(current) || current.State.Seq != skip.ExpectedSeq {
 		return ErrStale
 	}
 	repository := *current

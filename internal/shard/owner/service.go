@@ -101,6 +101,16 @@ func (s *Service) AcceptExtentLoss(ctx context.Context, shard model.ShardID) (in
 }
 
 // ListUnreadableRepositories is that of recovery.Service.
-func (s *Service) ListUnreadableRepositories(ctx context.Context, shard model.ShardID) ([]string, error) {
+func (s *Service) ListUnreadableRepositories(ctx context.Context, shard model.ShardID) ([]string, []model.RepoID, error) {
 	return s.recovery.ListUnreadableRepositories(ctx, shard)
+}
+
+// ListBrokenForks is that of recovery.Service.
+func (s *Service) ListBrokenForks(ctx context.Context, shard model.ShardID, lostShards []model.ShardID, damaged []model.RepoID) ([]string, error) {
+	return s.recovery.ListBrokenForks(ctx, shard, lostShards, damaged)
+}
+
+// ListSetAsideRecords is that of replica.Store.
+func (s *Service) ListSetAsideRecords() ([]model.Repository, error) {
+	return s.Config.Replicas.ListSetAsideRecords()
 }

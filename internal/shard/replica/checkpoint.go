@@ -66,6 +66,11 @@ func (r *Replica) writeCheckpoint(ctx context.Context, position multiraft.Positi
 			return err
 		}
 	}
+	if len(checkpoint.Released) > 0 { // No replay repeats the removal once the rows are stored.
+		if err := r.syncShardDirectory(); err != nil {
+			return err
+		}
+	}
 	if err := cmp.Or(r.updateDatabases(ctx, checkpoint.Databases), ctx.Err(), r.config.Disk.CheckFreeBytes(diskspace.MinForCheckpoints)); err != nil {
 		return err
 	}

@@ -66,6 +66,9 @@ func (r *Replica) repairDatabase(ctx context.Context, id model.RepoID, damage er
 		if r.rewindDatabase(ctx, id) {
 			return nil, nil
 		}
+		if err := r.checkRemovable(ctx, id, logged); err != nil {
+			return nil, err
+		}
 		err := r.replaceAndUpdateDatabase(ctx, model.LayerID{Repo: id, Seq: logged.FirstSeq - 1})
 		if err == nil || errors.Is(err, errDatabaseLost) || !r.isReleaseCommitted(ctx, id) {
 			slog.Error("replacing a damaged repository database", "repository_id", id, "error", damage)
@@ -74,6 +77,16 @@ func (r *Replica) repairDatabase(ctx context.Context, id model.RepoID, damage er
 		return nil, err
 	})
 	return err
+}
+
+// checkRemovable precedes a repair that needs no peer, because logged has every effect. It fails while an intact database
+// is ahead of those and the replica has not caught up: a forced recovery may yet make that file the only copy.
+func (r *Replica) checkRemovable(ctx context.Context, id model.RepoID, logged catalog.LoggedEffects) error {
+	applied := model.LayerID{Repo: id, Seq: uint64(len(logged.Indexes))}
+	if logged.FirstSeq > 1 || !repodb.IsAhead(r.config.DataDirectory, applied) || r.verifyDatabase(ctx, applied) != nil {
+		return nil
+	}
+	return r.waitUntilCaughtUp(ctx)
 }
 
 // isReleaseCommitted reports whether some replica has applied the release of id. A replica that has not lacks

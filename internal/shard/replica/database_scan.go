@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -59,8 +60,8 @@ func (r *Replica) startDatabaseScans() {
 	})
 }
 
-// scanDatabases copies the databases that are missing, behind the catalog or in a dropped history. It then erases the
-// collected objects whose pins were removed by entries that a snapshot skipped.
+// scanDatabases copies the databases that are missing, behind the catalog or in a dropped history, and has those without
+// a record removed. It then erases the collected objects whose pins were removed by entries that a snapshot skipped.
 func (r *Replica) scanDatabases() error {
 	var historyChangeIndex uint64
 	scanned, err := QueryCatalog(r, func(c *catalog.Catalog) *catalog.Catalog {
@@ -70,8 +71,12 @@ func (r *Replica) scanDatabases() error {
 	if err != nil {
 		return err
 	}
-	hasCollections := false
+	hasCollections, isUnlisted := false, map[model.RepoID]bool{}
+	for _, id := range repodb.ListShardRepositories(r.config.DataDirectory, r.id) {
+		isUnlisted[id] = true
+	}
 	cursor := databaseCursor{isSelected: func(repository *model.Repository) bool {
+		delete(isUnlisted, repository.State.ID)
 		hasCollections = hasCollections || repository.State.Collected.End > 0
 		return true
 	}}
@@ -85,7 +90,11 @@ func (r *Replica) scanDatabases() error {
 	} else if isCurrent {
 		r.databaseScan = databaseScanState{isIncomplete: true, failedScanCount: r.databaseScan.failedScanCount + 1}
 	}
+	r.unlistedCandidates = slices.Collect(maps.Keys(isUnlisted))
 	r.mutex.Unlock()
+	if len(isUnlisted) > 0 {
+		r.unlistedSignal.Notify()
+	}
 	if err == nil && !hasCollections {
 		return nil
 	}

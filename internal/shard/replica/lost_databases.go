@@ -1,11 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/repodb"
 )
@@ -33,19 +33,21 @@ func (r *Replica) ListLostDatabases(ctx context.Context) (ids []model.RepoID, er
 	return ids, err
 }
 
-// IsDatabaseAhead reports whether the local database has an effect after version.Seq.
-func (r *Replica) IsDatabaseAhead(version model.LayerID) bool {
-	return repodb.IsAhead(r.config.DataDirectory, version)
+// CheckStoredVersion fails with status.Corrupt if neither the database nor the log has a version that the catalog
+// retains, also after an attempt to copy the database.
+func (r *Replica) CheckStoredVersion(ctx context.Context, version model.LayerID) error {
+	damage := r.checkRetainedVersion(version)
+	if status.GetCode(damage) != status.Corrupt {
+		return damage
+	}
+	_ = r.repairDatabase(ctx, version.Repo, damage) // The next check decides, whatever has prevented the copy.
+	return cmp.Or(ctx.Err(), r.checkRetainedVersion(version))
 }
 
-// CanPublish reports whether the extent is published, or has a local file. That file may be retired, which its publication cancels.
-func (r *Replica) CanPublish(key catalog.ExtentKey) bool {
-	if isPublished, _ := QueryCatalog(r, func(c *catalog.Catalog) bool { return c.IsPublished(key) }); isPublished {
-		return true
+func (r *Replica) checkRetainedVersion(version model.LayerID) error {
+	logged, err := r.getLoggedEffects(version.Repo)
+	if err != nil || logged.FirstSeq == 1 {
+		return err
 	}
-	file, err := r.config.Extents.Acquire(key.Extent)
-	if err == nil {
-		file.Release()
-	}
-	return err == nil
+	return repodb.CheckVersions(r.config.DataDirectory, model.LayerID{Repo: version.Repo, Seq: logged.FirstSeq - 1}, []uint64{version.Seq})
 }

@@ -65,6 +65,9 @@ type Replica struct {
 	databaseScan       databaseScanState
 	historyChangeIndex uint64
 	databaseScanSignal wait.Task
+	// unlistedCandidates, which mutex guards, has the files for which the last scan met no record.
+	unlistedCandidates []model.RepoID
+	unlistedSignal     wait.Task
 
 	// fetchMutex is held during FetchSnapshot. fetchEndTime is zero unless a fetch may have left files.
 	fetchMutex      sync.Mutex
@@ -105,6 +108,7 @@ func (s *Store) OpenReplica(host *multiraft.Host, shard model.ShardID, observer 
 	r.finishInstallation(r.checkpoint.Index)
 	r.startExtentSync()
 	r.startExtentScans()
+	r.startUnlistedRemoval()
 	r.startDatabaseScans()
 	r.startIncomingCleanup()
 	r.startScrub()
@@ -195,6 +199,9 @@ func (r *Replica) Apply(index uint64, data []byte) any {
 		if command.RequiresErasure() {
 			r.host.RequestLogErasure()
 		}
+		if command.PinRebuild != nil {
+			r.beginEpoch(command.PinRebuild.Epoch)
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -271,8 +278,10 @@ func QueryCatalog[T any](r *Replica, query func(*catalog.Catalog) T) (result T, 
 
 // GetGroup returns the Raft group of the replica. It fails with NotLeader while the host has none.
 func (r *Replica) GetGroup() (*multiraft.Group, error) {
-	if group := r.host.GetGroup(r.id); group != nil {
-		return group, nil
+	if r.host != nil {
+		if group := r.host.GetGroup(r.id); group != nil {
+			return group, nil
+		}
 	}
 	return nil, NewNoReplicaError(r.id)
 }

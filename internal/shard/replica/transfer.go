@@ -45,12 +45,20 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 		return multiraft.Position{}, nil, err
 	}
 	defer closeExport()
+	newEpoch, records := r.findNewEpoch(), map[model.RepoID]*model.Repository{}
 	imported, err := r.rows.ReadExport(export, func(key string, value []byte) {
-		if repository := catalog.DecodeRepositoryRow(key, value); !catalog.IsReleased(repository) && repository.State.Seq > 0 {
+		repository := catalog.DecodeRepositoryRow(key, value)
+		if newEpoch > 0 && repository != nil {
+			records[repository.State.ID] = repository
+		}
+		if !catalog.IsReleased(repository) && repository.State.Seq > 0 {
 			databases = append(databases, repository.State.GetLayerID())
 			hasCollections = hasCollections || repository.State.Collected.End > 0
 		}
 	})
+	if err == nil && newEpoch > 0 {
+		err = r.setAsideDroppedWrites(newEpoch, records)
+	}
 	if err == nil && r.config.Disk.CheckFreeBytes(diskspace.MinForWrites) != nil {
 		r.haveDeltasFilledDisk = r.haveDeltasFilledDisk || len(listDeltaPaths(repodb.GetShardDirectory(r.getIncomingDirectory(), r.id))) > 0
 		err = errors.Join(os.RemoveAll(r.getIncomingRoot()), r.removeReleasedFiles(databases, imported.Position.Index))

@@ -24,7 +24,7 @@ import (
 // Disk is the state of a stopped node. It does not change after Open, and is safe for concurrent use.
 type Disk struct {
 	directory, nodeName string
-	// linkDirectory is a temporary directory, or empty. See linkSealedDatabases.
+	// linkDirectory is a temporary directory, or empty. See linkSealedDatabases and openDroppedHistory.
 	linkDirectory string
 	// log and rows are nil if they cannot be opened.
 	log      *wal.Log
@@ -34,6 +34,10 @@ type Disk struct {
 	effects    map[uint64]loggedEffect
 	rowExtents map[model.ExtentID]wal.Location
 	histories  map[model.RepoID]*history
+	// dropped has the histories that were set aside, by repository. continuations has them by the id of their element of records.
+	dropped           map[model.RepoID][]*droppedHistory
+	continuations     map[model.RepoID]*droppedHistory
+	extentDirectories []string
 	// records has the repositories to back up, in name order.
 	records          []*model.Repository
 	damage, warnings []string
@@ -48,6 +52,8 @@ func Open(dataDirectory string) (*Disk, error) {
 	d := &Disk{
 		directory: dataDirectory, nodeName: nodeName, catalogs: map[model.ShardID]*catalog.Catalog{},
 		effects: map[uint64]loggedEffect{}, rowExtents: map[model.ExtentID]wal.Location{}, histories: map[model.RepoID]*history{},
+		dropped: map[model.RepoID][]*droppedHistory{}, continuations: map[model.RepoID]*droppedHistory{},
+		extentDirectories: []string{filepath.Join(dataDirectory, "blobs")},
 	}
 	entries := core.StoredEntries{}
 	d.log, err = wal.Open(wal.Config{
@@ -73,6 +79,7 @@ func Open(dataDirectory string) (*Disk, error) {
 			d.replayShard(shard, entries[shard])
 		}
 	}
+	d.openArchives()
 	d.selectRecords()
 	return d, nil
 }

@@ -3,7 +3,6 @@ package salvage
 import (
 	"fmt"
 	"math"
-	"path/filepath"
 	"slices"
 
 	"gitfleet/internal/cluster/wal"
@@ -40,7 +39,9 @@ func (d *Disk) findVersion(id model.RepoID, seq uint64) (model.LayerID, error) {
 			return base, nil
 		}
 	}
-	stored, err := repodb.Load(nil, d.getDatabaseRoot(id), model.LayerID{Repo: id, Seq: seq}, seq)
+	stored, err := readFirstDirectory(d.listDatabaseRoots(id), func(root string) (*layer.Layer, error) {
+		return repodb.Load(nil, root, model.LayerID{Repo: id, Seq: seq}, seq)
+	})
 	if err != nil {
 		return model.LayerID{}, err
 	}
@@ -52,13 +53,18 @@ func (d *Disk) loadNewestStoredLayer(id model.RepoID) (*layer.Layer, error) {
 }
 
 // loadLayer applies logged effects to the newest version that the database has in common with snapshot.
-func (d *Disk) loadLayer(layerID model.LayerID) (loaded *layer.Layer, err error) {
+func (d *Disk) loadLayer(layerID model.LayerID) (_ *layer.Layer, err error) {
+	layerID = d.resolveAlias(layerID)
 	if layerID.EffectID == 0 && layerID.Seq > 0 { // The first release stored no id in a lineage.
 		if layerID, err = d.findVersion(layerID.Repo, layerID.Seq); err != nil {
 			return nil, err
 		}
 	}
-	if stored, err := repodb.Load(nil, d.getDatabaseRoot(layerID.Repo), layerID, 0); err == nil {
+	return readFirstDirectory(d.listDatabaseRoots(layerID.Repo), func(root string) (*layer.Layer, error) { return d.loadLayerFrom(root, layerID) })
+}
+
+func (d *Disk) loadLayerFrom(databaseRoot string, layerID model.LayerID) (loaded *layer.Layer, err error) {
+	if stored, err := repodb.Load(nil, databaseRoot, layerID, 0); err == nil {
 		if base, locations := d.walkLog(layerID, stored.Seq); base == stored.GetSnapshot(layerID.Repo) {
 			return d.applyEffects(stored, locations)
 		}
@@ -66,7 +72,7 @@ func (d *Disk) loadLayer(layerID model.LayerID) (loaded *layer.Layer, err error)
 	// The database is absent, damaged or of another history, so as much as possible comes from the log.
 	base, locations := d.walkLog(layerID, 0)
 	if loaded = new(layer.Layer); base.Seq > 0 {
-		if loaded, err = repodb.Load(nil, d.getDatabaseRoot(base.Repo), base, base.Seq); err != nil {
+		if loaded, err = repodb.Load(nil, databaseRoot, base, base.Seq); err != nil {
 			return nil, err
 		}
 	}
@@ -98,11 +104,13 @@ func (d *Disk) applyEffects(base *layer.Layer, locations []wal.Location) (*layer
 func (d *Disk) readExtent(extent model.Extent, start, end int64) ([]byte, error) {
 	if !extent.IsRows() {
 		data := make([]byte, end-start)
-		return data, filestore.ReadExtent(filepath.Join(d.directory, "blobs"), extent, data, start)
+		return readFirstDirectory(d.extentDirectories, func(directory string) ([]byte, error) {
+			return data, filestore.ReadExtent(directory, extent, data, start)
+		})
 	}
 	location, isLogged := d.rowExtents[extent.ID]
 	if !isLogged {
-		return repodb.ReadChunks(d.getDatabaseRoot(extent.Repo), extent, start, end)
+		return readFirstDirectory(d.listDatabaseRoots(extent.Repo), func(root string) ([]byte, error) { return repodb.ReadChunks(root, extent, start, end) })
 	}
 	command, err := d.readCommand(location)
 	if err != nil {

@@ -46,6 +46,7 @@ func (d *Disk) selectRecords() {
 			addRecord(*record)
 		}
 	}
+	d.selectDroppedHistories(addRecord)
 	hasData := map[model.RepoID]bool{}
 	for id, logged := range d.histories {
 		hasData[id] = true
@@ -57,7 +58,7 @@ func (d *Disk) selectRecords() {
 		hasData[id] = true
 	}
 	for id := range hasData {
-		if d.getRecord(id) == nil && !d.getHistory(id).isDeleted {
+		if d.getRecord(id) == nil && !d.getHistory(id).isDeleted && d.dropped[id] == nil {
 			d.addWarning("%s has data but no record, so it lacks its name, its settings and whatever it inherited", addRecord(d.inferRecord(id)))
 		}
 	}
@@ -131,6 +132,9 @@ func (d *Disk) ListVersions(listed *model.Repository) iter.Seq[*model.Repository
 			record.Name, record.State.Seq, record.State.EffectID = listed.Name, layerID.Seq, layerID.EffectID
 			return yield(&record)
 		}
+		if dropped := d.continuations[id]; dropped != nil && !d.yieldDroppedVersions(listed, dropped, yield) {
+			return
+		}
 		if ahead := d.findVersionAhead(listed); ahead != nil && !yield(ahead) || !yield(listed) {
 			return
 		}
@@ -151,10 +155,15 @@ func (d *Disk) ListVersions(listed *model.Repository) iter.Seq[*model.Repository
 	}
 }
 
-// ListSharedVersions yields the versions that forks may inherit, on this disk or another: the pinned ones, and the
-// current one of each repository that has a pin.
+// ListSharedVersions yields the versions that forks may inherit, on this disk or another: the pinned ones, the
+// current one of each repository that has a pin, and the dropped ones, whose pins are unknown.
 func (d *Disk) ListSharedVersions() iter.Seq[model.LayerID] {
 	return func(yield func(model.LayerID) bool) {
+		for _, dropped := range d.continuations {
+			if slices.ContainsFunc(dropped.versions, func(version model.LayerID) bool { return !yield(version) }) {
+				return
+			}
+		}
 		for _, c := range d.catalogs {
 			for record := range c.ListByID(model.RepoID{}) {
 				seqs := c.ListPinnedSeqs(record.State.ID, 1, math.MaxInt)

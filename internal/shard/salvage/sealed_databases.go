@@ -25,10 +25,8 @@ func (d *Disk) linkSealedDatabases(shard model.ShardID, index uint64) error {
 	} else if err != nil {
 		return err
 	}
-	if d.linkDirectory == "" {
-		if d.linkDirectory, err = os.MkdirTemp("", "gitfleet-salvage-"); err != nil {
-			return err
-		}
+	if err := d.createLinkDirectory(); err != nil {
+		return err
 	}
 	directory := repodb.GetShardDirectory(d.linkDirectory, shard)
 	err = os.MkdirAll(directory, 0o700)
@@ -42,6 +40,13 @@ func (d *Disk) linkSealedDatabases(shard model.ShardID, index uint64) error {
 		} else if !strings.Contains(name, "-") { // ReadDir sorts it before its deltas, so none is decoded through this link.
 			err = errors.Join(err, os.Symlink(filepath.Join(sealed, name), filepath.Join(directory, name)))
 		}
+	}
+	return err
+}
+
+func (d *Disk) createLinkDirectory() (err error) {
+	if d.linkDirectory == "" {
+		d.linkDirectory, err = os.MkdirTemp("", "gitfleet-salvage-")
 	}
 	return err
 }

@@ -240,6 +240,18 @@ class AuditPage(Model):
     """A record after the cursor of the request has expired."""
 
 
+class SetAsideCopy(Model):
+    """A copy that a forced recovery has kept for a salvage, in `set-aside` in the data directory of a
+    node. No purge or prune changes it.
+    """
+
+    node: str
+    name: str | None = Field(default=None)
+    """Absent if the creation of the repository was dropped too."""
+    id: str | None = Field(default=None)
+    """Absent if the node has not answered, and so may have any copy."""
+
+
 class ObjectSearchPage(Model):
     holders: list[str]
     """The names of the repositories that have at least one of the objects."""
@@ -247,6 +259,10 @@ class ObjectSearchPage(Model):
     """The repositories behind those names. Absent if there are none."""
     unsearched: list[str]
     """The names of the repositories that could not be searched, and so may have one."""
+    set_aside: list[SetAsideCopy] = Field(default=[])
+    """On the first page, the copies of the namespace that only a salvage reads. They may have one too.
+    Absent if there are none.
+    """
     next_cursor: str | None
 
 
@@ -436,7 +452,9 @@ class RecoveryResult(Model):
     lost_shards: list[int]
     """They have no surviving replica, and must be recreated."""
     unreadable_repositories: list[str]
-    """They have lost a pack or their database, and so have the forks that inherit it."""
+    """They have lost a pack or their database, or inherit a version that is unreadable or dropped."""
+    set_aside: list[SetAsideCopy] = Field(default=[])
+    """The repositories whose dropped writes a surviving disk still has. Absent if there are none."""
 
 
 class Error(Model):

@@ -45,7 +45,7 @@ func (l Leader) checkLayer(ctx context.Context, call *kernel.CheckLayerCall) (*a
 	if err != nil {
 		return nil, err
 	}
-	// A database can have a version that the log has skipped, whose files no pin would keep.
+	// A database can have a version that release 0.5 has skipped with catalog.SkipEffects, whose files no pin would keep.
 	return nil, l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
 		for _, stored := range exported.Packs {
 			for _, extent := range stored.ListFiles() {

@@ -6,6 +6,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -16,6 +17,9 @@ var (
 	ListRevocationsMethod = transport.NewMethod[RevocationsCall, RevocationsResponse](181)
 	ClaimPinsMethod       = transport.NewMethod[ClaimPinsCall, claimPinsResponse](182)
 )
+
+// checkLayerDataMethod is kernel.CheckLayerMethod, but also fails with SnapshotLost if the layer lacks a file.
+var checkLayerDataMethod = transport.NewMethod[kernel.CheckLayerCall, actorapi.Empty](226).WithTimeout(transport.WorkTimeout)
 
 type RevocationsCall struct {
 	Shard model.ShardID

@@ -43,10 +43,6 @@ func (s *Service) startPinRebuild(shard *kernel.Shard) {
 		case catalog.RestoringRevocations:
 			err = l.restoreAllRevocations()
 		case catalog.RestoredRevocations:
-			// It precedes the claims, so that forks of a later version keep it. The pins must not wait for a damaged database.
-			if _, err := l.recoverLostDatabases(l.Context); err != nil {
-				slog.Warn("cannot check every database after a forced recovery", "shard", l.ShardID, "error", err)
-			}
 		case catalog.RebuildingPins:
 			err = l.requestAllPinClaims()
 		case catalog.AwaitingShards:

@@ -2,8 +2,6 @@
 package recovery
 
 import (
-	"sync"
-
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/owner/extents"
 	"gitfleet/internal/shard/owner/fork"
@@ -25,8 +23,6 @@ type Service struct {
 type Leader struct {
 	kernel.Leader
 	service *Service
-	// databaseRecoveryMutex is held during recoverLostDatabases for the shard.
-	databaseRecoveryMutex *sync.Mutex
 }
 
 // NewService adds the feature to node.
@@ -35,8 +31,7 @@ func NewService(node *kernel.Node, extents *extents.Service, fork *fork.Service)
 	s.revocationSweep, s.claimSweep, s.awaitSweep = newSharedSweep[[]model.TokenID](), newSharedSweep[struct{}](), newSharedSweep[struct{}]()
 	s.Feature = kernel.AddFeature(node, func(shard *kernel.Shard) func(kernel.Leader) Leader {
 		shard.AddTask(func() { s.startPinRebuild(shard) })
-		databaseRecoveryMutex := new(sync.Mutex)
-		return func(l kernel.Leader) Leader { return Leader{l, s, databaseRecoveryMutex} }
+		return func(l kernel.Leader) Leader { return Leader{l, s} }
 	})
 	return s
 }
@@ -44,6 +39,7 @@ func NewService(node *kernel.Node, extents *extents.Service, fork *fork.Service)
 // RegisterMethods serves the calls of the feature.
 func (s *Service) RegisterMethods() {
 	kernel.Handle(s.Feature, kernel.CheckLayerMethod, Leader.checkLayer)
+	kernel.Handle(s.Feature, checkLayerDataMethod, Leader.checkLayerData)
 	kernel.Handle(s.Feature, kernel.GetRecoveryMethod, Leader.getRecovery)
 	kernel.Handle(s.Feature, ListRevocationsMethod, Leader.listRevocations)
 	kernel.Handle(s.Feature, ClaimPinsMethod, Leader.ClaimPins)

@@ -9,24 +9,26 @@ import (
 )
 
 // ListUnreadableRepositories returns the names of the live repositories of shard that have lost a pack, or whose
-// database no replica has in the version at which a forced recovery has ended the log. It first repeats recoverLostDatabases.
-func (s *Service) ListUnreadableRepositories(ctx context.Context, shard model.ShardID) (names []string, err error) {
+// database no replica has in the version at which a forced recovery has ended the log. ids also has the deleted ones.
+func (s *Service) ListUnreadableRepositories(ctx context.Context, shard model.ShardID) (names []string, ids []model.RepoID, err error) {
 	l, err := s.GetShardLeader(shard)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var ids []model.RepoID
 	if model.GetRecoveryEpoch(l.Term) > 0 {
-		if ids, err = l.recoverLostDatabases(ctx); err != nil {
-			return nil, err
+		if err = l.EnterEpoch(); err == nil {
+			ids, err = l.Replica.ListLostDatabases(ctx)
+		}
+		if err != nil {
+			return nil, nil, err
 		}
 	}
 	extents, err := l.Replica.ListUnavailableExtents()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, extent := range extents {
-		if extent.IsLost {
+		if extent.IsLost && !slices.Contains(ids, extent.Key.Repo) {
 			ids = append(ids, extent.Key.Repo)
 		}
 	}
@@ -38,5 +40,5 @@ func (s *Service) ListUnreadableRepositories(ctx context.Context, shard model.Sh
 		}
 		return nil
 	})
-	return slices.Compact(slices.Sorted(slices.Values(names))), err
+	return names, ids, err
 }
