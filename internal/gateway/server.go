@@ -51,6 +51,7 @@ type Cluster interface {
 	ForceRemoveNode(ctx context.Context, name string) error
 	ForceRecover(ctx context.Context, lostNames []string, survivorCount int) error
 	DescribeLosses(ctx context.Context) (*api.RecoveryResult, error)
+	ListSetAside(ctx context.Context, namePrefix string) []api.SetAsideCopy
 	GetClusterID() string
 	GetNodeURL(model.NodeID) string
 	GetRecoveryID() string

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -152,6 +153,10 @@ func TestForceRecover_setsAsideTheDatabasesThatAreAheadOfTheLog(t *testing.T) {
 	c.WaitUntilHealthy()
 	absentFiles := survivor.ListFiles("blobs")
 	d.commitFiles(parent.Name, 1, largeFileBytes)
+	c.WaitUntilHealthy()
+	droppedFiles := survivor.ListFiles("blobs")
+	maps.DeleteFunc(droppedFiles, func(path string, size int64) bool { return size < largeFileBytes || absentFiles[path] > 0 })
+	require.NotEmpty(t, droppedFiles)
 	unrecorded := survivor.CreateRepository("team/unrecorded")
 	tips[&parent], tips[&fork] = d.pruneRecentVersions(parent.Name), d.pruneRecentVersions(fork.Name)
 	tips[&rewound], tips[&unrecorded] = d.commitFiles(rewound.Name, 1, tableUpdateBytes), d.pushCommit(unrecorded.Name, 100)
@@ -159,7 +164,6 @@ func TestForceRecover_setsAsideTheDatabasesThatAreAheadOfTheLog(t *testing.T) {
 	c.WaitUntilHealthy()
 	c.KillAll()
 	d.startWithEarlierLog(earlier, absentFiles)
-	droppedFiles := survivor.ListFiles("blobs")
 	for _, repository := range []api.Repository{parent, fork, incomplete, unrecorded} {
 		droppedFiles[filepath.Join(survivor.DataDirectory, "repos", "1", repository.ID+".db")] = 0
 	}
@@ -182,6 +186,7 @@ func TestForceRecover_setsAsideTheDatabasesThatAreAheadOfTheLog(t *testing.T) {
 	for _, name := range []string{parent.Name, fork.Name, intactFork.Name, incomplete.Name, "restored/intact"} {
 		survivor.DeleteRepository(name)
 	}
+	survivor.Restart()
 	d.waitForRemovedFiles(filler, droppedFiles)
 	for _, node := range d.lost {
 		node.RemoveData()

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"gitfleet/api"
 	"gitfleet/test/testcluster"
 )
@@ -19,6 +21,10 @@ func TestForceRecover_duringAnUpgradeBansTheLostDisksInBothReleases(t *testing.T
 	for _, node := range lost {
 		node.Kill()
 	}
+	require.ErrorContains(t, upgraded.TryCall(http.MethodPost, testcluster.GetRecoveryPath(lost...), nil, nil), "the release on node "+outdated.ID)
+	outdated.Kill()
+	installCurrentBinary(outdated, testcluster.GetExecutable(t))
+	outdated.Start()
 	upgraded.ForceRecover(lost...)
 	d.pushCommit(app, smallPushBytes)
 

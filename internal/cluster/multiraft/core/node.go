@@ -74,6 +74,10 @@ func NewNode(config Config) *Node {
 	n.bootID = n.random.Uint64() | 1
 	n.termVersion.Store(n.bootID)
 	n.lastSyncTick, n.lastEntryTick = n.now, n.now
+	if config.Replay.hasRemovedReplica { // The erasure that ForgetReplica has requested did not finish.
+		n.RequestLogErasure()
+		n.compaction.erasure.nextRequestTick = n.now + minErasureTicks
+	}
 	return n
 }
 
@@ -113,9 +117,11 @@ func (n *Node) StopReplica(r *Replica) {
 	}
 }
 
-// ForgetReplica records that the stopped replica of shard has been destroyed.
+// ForgetReplica records that the stopped replica of shard has been destroyed. It has the entries of that
+// replica erased, because this node no longer learns of a prune that concerns them.
 func (n *Node) ForgetReplica(shard model.ShardID) {
 	n.log.appendRecord(n.log.beginRecord(recordRemoved, shard), nil)
+	n.RequestLogErasure()
 }
 
 // Close fails every pending request. The driver stops calling Tick and Receive.

@@ -78,6 +78,8 @@ type Replay struct {
 	logs       map[model.ShardID]*replicaLog
 	tombstones map[model.ShardID]report
 	tailCopy   replayedCopy
+	// hasRemovedReplica is set if the log still has records of a replica that was destroyed.
+	hasRemovedReplica bool
 }
 
 // NewReplay returns the state of an empty log.
@@ -106,6 +108,7 @@ func (r *Replay) AddRecord(location wal.Location, record []byte) error {
 	case recordTombstone:
 		r.tombstones[shard] = d.readReport()
 	case recordRemoved:
+		r.hasRemovedReplica = r.hasRemovedReplica || r.logs[shard] != nil
 		delete(r.logs, shard)
 	default:
 		return fmt.Errorf("unknown record kind %d", kind)
