@@ -53,6 +53,9 @@ func (s *Server) searchObjects(c *call) error {
 	}
 	page.Holders = slices.Compact(page.Holders)
 	page.Unsearched = append(page.Unsearched, result.Unsearched...)
+	if cursor == "" {
+		page.SetAside = s.config.Cluster.ListSetAside(c.ctx, prefix)
+	}
 	return c.sendJSON(http.StatusOK, page)
 }
 
