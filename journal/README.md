@@ -132,6 +132,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [One scheduler](design/scheduler.md)
 - [Rotating the secret](design/secret-rotation.md)
 - [Merging on the server](design/server-side-merge.md)
+- [A database that is ahead of its log is set aside](design/set-aside-databases.md)
 - [The parts of a shard, and the path of a cold clone](design/shard-packages.md)
 - [What each shortcut is worth](design/shortcuts.md)
 - [Sleeping groups](design/sleeping-groups.md)
@@ -192,6 +193,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 
 - [Abandoned content reads held the exclusive workers](bugs/abandoned-content-reads.md)
 - [A merge or revert refused an admitted object](bugs/admitted-object-refused.md)
+- [The advance of force-recover broke forks, served a pruned secret and repeated a write](bugs/advance-of-force-recover.md)
 - [An amended copy suppressed its original](bugs/amended-copy.md)
 - [An archive revealed a hidden LFS pointer](bugs/archive-revealed-hidden-lfs-pointer.md)
 - [A refresh could not replace `release` by `release/1.0`](bugs/atomic-replacement.md)
@@ -397,6 +399,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An erased LFS file was still served](bugs/pruned-lfs-object-was-served.md)
 - [Pruning the refs of purged forks exceeded a worker's memory](bugs/pruning-memory.md)
 - [A purge with the id of a deleted repository left it restorable](bugs/purge-with-id-of-deleted-repository.md)
+- [A power loss brought back the database of a purged repository](bugs/purged-database-after-power-loss.md)
 - [An expired token could finish a push for hours](bugs/push-after-token-expiry.md)
 - [`compare` was quadratic for two edited lines](bugs/quadratic-comparison.md)
 - [The landing after a merging pull took quadratic work](bugs/quadratic-merging-pull.md)
@@ -485,6 +488,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A search refused text that is not UTF-8](bugs/search-for-invalid-utf8.md)
 - [A search for U+FFFD matched invalid bytes](bugs/search-for-replacement-character.md)
 - [`search` missed matches in lines above 1 MiB](bugs/search-long-line.md)
+- [A former replica kept a pruned secret in its log](bugs/secret-in-former-replica-log.md)
 - [The response to `PUT refs` omitted `name_base64`](bugs/set-ref-exact-name.md)
 - [Settings and deployment files that misled](bugs/settings-and-deployment.md)
 - [`--shallow-exclude` did not resolve the alias of an overlong ref](bugs/shallow-exclude-alias.md)
