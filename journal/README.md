@@ -41,6 +41,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Deferred repair](design/deferred-repair.md)
 - [Running under systemd, in containers and behind proxies](design/deployment.md)
 - [Pack plans and derived clones](design/derived-clones.md)
+- [Every large file reserves its space while it is written](design/disk-reservations.md)
 - [Large packs as files](design/extent-files.md)
 - [Damage to extents](design/extent-integrity.md)
 - [Failing each call of a write in turn](design/failed-calls.md)
@@ -355,6 +356,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A restore test sometimes destroyed every copy of its fork](bugs/lost-shard-test-precondition.md)
 - [A lost page of a table broke every later clone](bugs/lost-table-pages.md)
 - [A failed writeback of a temporary file corrupted all replicas](bugs/lost-temporary-pages.md)
+- [With under 1 GiB free, a repository soon refused all writes](bugs/low-disk-blocked-compaction.md)
 - [One low disk ended the restore windows of its shards](bugs/low-disk-restore-windows.md)
 - [A replica with a low disk repeated its snapshot without end](bugs/low-disk-snapshot-loop.md)
 - [The map of a lost recovery replaced the running one](bugs/map-of-lost-recovery.md)
@@ -512,6 +514,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A stream to a node with a blocked port waited for five minutes](bugs/stream-behind-firewall.md)
 - [A chain of forks outgrew a worker with superseded refs](bugs/superseded-refs.md)
 - [A node served and spread a pack file that had the name of another](bugs/swapped-extent-files.md)
+- [Archives, spools and the rewriting of old packs filled every disk](bugs/temporary-files-filled-disks.md)
 - [The third replay forgot the original](bugs/third-copy.md)
 - [Overload reset TLS connections instead of refusing requests](bugs/tls-overload-resets.md)
 - [A tombstone of a lost epoch stopped a recreated shard](bugs/tombstone-stops-recreated-shard.md)

@@ -243,3 +243,5 @@ type emptyDisk struct{ placement.DataShards }
 func (emptyDisk) ListStoredShards() []model.ShardID { return nil }
 
 func (emptyDisk) GetFreeBytes() int64 { return 1 << 40 }
+
+func (emptyDisk) HasRefusedExtent() bool { return false }

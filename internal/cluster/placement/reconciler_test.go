@@ -115,6 +115,8 @@ func (*noDataShards) ListStoredShards() []model.ShardID { return nil }
 
 func (s *noDataShards) GetFreeBytes() int64 { return testDiskBytes - s.usedBytes.Load() }
 
+func (*noDataShards) HasRefusedExtent() bool { return false }
+
 // A leader that was cut off does not know that its successor has made the caller a voter.
 func TestService_ConfirmRemoval_needsAQuorum(t *testing.T) {
 	prerequisite.SkipIfShort(t)

@@ -38,6 +38,8 @@ const addedPassCount, usedPassCount = 2, 3
 type Cache struct {
 	maxBytes       int64
 	spillDirectory string
+	// ReserveSpillBytes is the spill.Space.ReserveBytes of the stores. It is set before the first use.
+	ReserveSpillBytes func(size, heldBytes int64) error
 
 	// pushedBytes counts the trees and blobs of all small pushes, cached or not.
 	pushedBytes atomic.Int64

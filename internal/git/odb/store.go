@@ -98,7 +98,10 @@ func (s *Store) GetAccount() *budget.Account { return s.account }
 
 // NewSpace returns a budget for one operation that spills beyond maxMemoryBytes.
 func (s *Store) NewSpace(maxMemoryBytes int64) *spill.Space {
-	return &spill.Space{Directory: s.cache.spillDirectory, MaxMemoryBytes: maxMemoryBytes, MaxDiskBytes: pack.MaxSpillBytes, Account: s.account}
+	return &spill.Space{
+		Directory: s.cache.spillDirectory, MaxMemoryBytes: maxMemoryBytes, MaxDiskBytes: pack.MaxSpillBytes,
+		Account: s.account, ReserveBytes: s.cache.ReserveSpillBytes,
+	}
 }
 
 // GetFormat returns the object format.

@@ -40,6 +40,8 @@ type Space struct {
 	MaxDiskBytes   int64
 	// Account, which may be nil, is charged for both, because a file occupies dirty pages.
 	Account *budget.Account
+	// ReserveBytes, unless it is nil, precedes the growth of the files from heldBytes by size.
+	ReserveBytes func(size, heldBytes int64) error
 
 	memoryBytes atomic.Int64
 	diskBytes   atomic.Int64
@@ -62,9 +64,16 @@ func (s *Space) reserveDisk(size int64) error {
 	if !reserveBytes(&s.diskBytes, size, s.MaxDiskBytes) {
 		return fmt.Errorf("%w: the limit is %d bytes", ErrExhausted, s.MaxDiskBytes)
 	}
-	err := s.Account.Charge(size)
-	if err != nil {
+	if err := s.Account.Charge(size); err != nil {
 		s.diskBytes.Add(-size)
+		return err
+	}
+	if s.ReserveBytes == nil {
+		return nil
+	}
+	err := s.ReserveBytes(size, s.diskBytes.Load()-size)
+	if err != nil {
+		s.releaseDisk(size)
 	}
 	return err
 }

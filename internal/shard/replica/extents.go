@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/status"
@@ -16,10 +18,13 @@ func (s *Store) PullExtent(ctx context.Context, call *PullExtentCall) (*actorapi
 	if err != nil {
 		return nil, err
 	}
-	if err := s.config.Disk.CheckFreeBytes(diskspace.MinForExtents + max(call.Source.Size, 0)); err != nil && !s.config.Extents.Has(call.ID) {
-		return nil, err
+	minFreeBytes := cmp.Or(call.MinFreeBytes, diskspace.MinForExtents)
+	if !s.config.Extents.Has(call.ID) {
+		if err := s.config.Extents.ReserveExtentBytes(max(call.Source.Size, 0), minFreeBytes); err != nil {
+			return nil, err
+		}
 	}
-	err = s.config.Extents.Pull(ctx, call.ID, call.Source)
+	err = s.config.Extents.PullWithWatermark(ctx, call.ID, call.Source, minFreeBytes)
 	if r.retireIfGarbage(catalog.ExtentKey{Repo: call.Repo, Extent: call.ID}) {
 		return nil, status.Errorf(status.Unavailable, "the stage of extent %s is closed on this replica", call.ID)
 	}
@@ -33,4 +38,12 @@ func (s *Store) findMissingExtents(_ context.Context, call *ExtentList) (*Extent
 // SelectMissingExtents returns those of keys that this node does not store. It modifies keys.
 func (s *Store) SelectMissingExtents(keys []catalog.ExtentKey) *ExtentList {
 	return &ExtentList{Extents: slices.DeleteFunc(keys, func(key catalog.ExtentKey) bool { return s.config.Extents.Has(key.Extent) })}
+}
+
+// HasRefusedExtent reports whether a new extent did not fit on this node recently.
+func (s *Store) HasRefusedExtent() bool { return s.config.Extents.HasRefusedExtent() }
+
+// SetStageWatermark is that of filestore.Store.
+func (s *Store) SetStageWatermark(stage model.UploadID, minFreeBytes int64) (reset func()) {
+	return s.config.Extents.SetStageWatermark(stage, minFreeBytes)
 }

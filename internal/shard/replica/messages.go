@@ -39,6 +39,8 @@ type PullExtentCall struct {
 	Source model.Extent
 	// Repo is the repository of the stage.
 	Repo model.RepoID
+	// MinFreeBytes replaces diskspace.MinForExtents unless it is 0.
+	MinFreeBytes int64 `msg:",omitempty"`
 }
 
 // ExtentList is the request and the response of FindMissingExtents.

@@ -86,27 +86,45 @@ func (z *ExtentList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PullExtentCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.MinFreeBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Source"
-	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
-	o, err = z.Source.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Source")
-		return
-	}
-	// string "Repo"
-	o = append(o, 0xa4, 0x52, 0x65, 0x70, 0x6f)
-	o, err = z.Repo.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Repo")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "Source"
+		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+		o, err = z.Source.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		// string "Repo"
+		o = append(o, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+		o, err = z.Repo.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repo")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "MinFreeBytes"
+			o = append(o, 0xac, 0x4d, 0x69, 0x6e, 0x46, 0x72, 0x65, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendInt64(o, z.MinFreeBytes)
+		}
 	}
 	return
 }
@@ -147,6 +165,12 @@ func (z *PullExtentCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Repo")
 				return
 			}
+		case "MinFreeBytes":
+			z.MinFreeBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinFreeBytes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -161,7 +185,7 @@ func (z *PullExtentCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PullExtentCall) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 7 + z.Source.Msgsize() + 5 + z.Repo.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 7 + z.Source.Msgsize() + 5 + z.Repo.Msgsize() + 13 + msgp.Int64Size
 	return
 }
 

@@ -30,14 +30,13 @@ import (
 const DefaultMaxBytes = 8 << 30
 
 // With less than defaultMinFreeBytes on its disk the cache evicts as above MaxBytes, so that idle files displace no replica.
-const defaultMinFreeBytes = 2 * diskspace.MinForExtents
+const defaultMinFreeBytes = diskspace.MinForCache
 
 // Config configures a Cache.
 type Config struct {
 	// Directory belongs to the cache. Its content does not survive a restart.
 	Directory string
-	// MaxBytes limits disk use. It is exceeded only by files that are being read and by
-	// this node's own extents that were used within the last minute.
+	// MaxBytes limits disk use. It is exceeded only by the files that running requests need.
 	MaxBytes int64
 	Store    *filestore.Store
 	Network  *transport.Network
@@ -54,11 +53,13 @@ type Cache struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	background  sync.WaitGroup
-	// estimatedBytes grows with every stored chunk and is corrected by every eviction pass.
+	// estimatedBytes grows with every reservation and is corrected by every eviction pass.
 	estimatedBytes atomic.Int64
 	evictionSignal wait.Signal
-	prefetcher     prefetcher
-	dirtyChunks    chan dirtyChunk
+	// sharedReservationMutex is acquired before evictionMutex, which is held during an eviction pass.
+	sharedReservationMutex, evictionMutex sync.Mutex
+	prefetcher                            prefetcher
+	dirtyChunks                           chan dirtyChunk
 	// lastOriginRead is when a chunk of one of this node's own extents was last sent.
 	lastOriginRead atomic.Pointer[time.Time]
 	// Until earlyExpiryEnd, in Unix milliseconds, files expire after minOwnRetention.
@@ -93,6 +94,8 @@ func Open(config Config) (*Cache, error) {
 		return nil, fmt.Errorf("empty chunk cache: %w", err)
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.disk.SetReclaimer(c.reclaimSpace)
+	config.Store.GetDisk().SetReclaimer(c.reclaimSpace)
 	c.registerPeerMethods()
 	c.background.Go(c.runSweeps)
 	c.background.Go(c.runPrefetches)

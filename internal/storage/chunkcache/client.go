@@ -75,7 +75,18 @@ func (c *Client) createWriter(ctx context.Context, id model.ExtentID, dirtyBytes
 	if err != nil {
 		return nil, err
 	}
+	file.SetReserver(func(size int64) error { return c.reserveBytes(ctx, id, size) })
 	return &Writer{ctx: ctx, node: c.node, id: id, file: file}, nil
+}
+
+// CheckSharedSpace fails if the cache would now refuse a shared extent of size bytes.
+func (c *Client) CheckSharedSpace(ctx context.Context, size int64) error {
+	return c.reserveBytes(ctx, newLocalID(true), size)
+}
+
+func (c *Client) reserveBytes(ctx context.Context, id model.ExtentID, size int64) error {
+	_, err := reserveMethod.Call(ctx, c.node, &reserveRequest{ID: id, Size: size})
+	return err
 }
 
 func (w *Writer) Write(data []byte) (int, error) { return w.file.Write(data) }

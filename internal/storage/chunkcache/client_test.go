@@ -15,6 +15,7 @@ func TestClient_writesAndMapsExtentWithOneCallEach(t *testing.T) {
 	var calls []string
 	for index, node := range nodes {
 		mux := transport.NewMux()
+		reserveMethod.Handle(mux, node.handleReserve)
 		commitMethod.Handle(mux, func(ctx context.Context, request *commitRequest) (*model.Extent, error) {
 			calls = append(calls, "commit")
 			return node.handleCommit(ctx, request)

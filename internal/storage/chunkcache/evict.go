@@ -15,6 +15,8 @@ const (
 	// minOwnRetention protects an extent that this node created until the plans that name it
 	// have been opened. It is also the lifetime of an unread one-off extent.
 	minOwnRetention = time.Minute
+	// reclaimRetention replaces minOwnRetention for shared extents when a write lacks space. They can be built again.
+	reclaimRetention = 5 * time.Second
 	// maxFileCount bounds the cache's file descriptors.
 	maxFileCount = 4096
 	// minEvictionInterval bounds the cost of eviction while files in use exceed the limits.
@@ -61,18 +63,28 @@ func (c *Cache) runSweeps() {
 
 // evictFiles removes expired files, and the least recently used ones above the limits.
 // It removes only whole files: workers rely on a loaded chunk for as long as they have its file open.
-func (c *Cache) evictFiles(now time.Time) {
+func (c *Cache) evictFiles(now time.Time) { c.evictForReservation(now, 0, minOwnRetention) }
+
+// evictForReservation is evictFiles that leaves room for requiredBytes. Above the limits, it keeps the
+// shared extents of this node for sharedRetention.
+func (c *Cache) evictForReservation(now time.Time, requiredBytes int64, sharedRetention time.Duration) {
+	c.evictionMutex.Lock()
+	defer c.evictionMutex.Unlock()
 	previousEstimate := c.estimatedBytes.Load()
 	entries := c.listEntries()
 	slices.SortFunc(entries, func(a, b entry) int { return a.LastUse.Compare(b.LastUse) })
-	fileCount, totalBytes := len(entries), int64(0)
+	fileCount, totalBytes := len(entries), c.measureUnfinishedFiles()
 	for _, entry := range entries {
 		totalBytes += entry.DiskBytes
 	}
-	maxBytes := min(c.config.MaxBytes, totalBytes+c.disk.GetFreeBytes()-c.config.minFreeBytes)
+	maxBytes := min(c.config.MaxBytes, totalBytes+c.disk.GetFreeBytes()-c.config.minFreeBytes) - requiredBytes
 	for _, entry := range entries {
 		overLimit := totalBytes > maxBytes || fileCount > c.fileLimit
-		if entry.file.GetUsage().IsIdle(now, c.getRetention(entry.extent, now, overLimit)) {
+		retention := c.getRetention(entry.extent, now, overLimit)
+		if overLimit && !IsOneOff(entry.extent.ID) {
+			retention = min(retention, sharedRetention)
+		}
+		if entry.file.GetUsage().IsIdle(now, retention) {
 			c.removeFile(entry.extent, entry.file)
 			fileCount--
 			totalBytes -= entry.DiskBytes

@@ -64,7 +64,6 @@ func (c *Cache) installLocal(extent model.Extent, temporaryPath string) error {
 		return err
 	}
 	c.addFile(extent, file).Release()
-	c.addStoredBytes(extent.Size)
 	return nil
 }
 

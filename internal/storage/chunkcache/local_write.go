@@ -20,6 +20,7 @@ func (c *Cache) writeLocal(write func(context.Context, io.Writer) error) (model.
 		return model.Extent{}, err
 	}
 	defer file.Close()
+	file.SetReserver(c.reserveSharedBytes)
 	if err := write(c.lifetime, file); err != nil {
 		return model.Extent{}, err
 	}

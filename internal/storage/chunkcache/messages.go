@@ -22,6 +22,7 @@ var (
 	commitMethod = transport.NewMethod[commitRequest, model.Extent](53)
 	// waitForInstallationMethod uses only the ID of its request.
 	waitForInstallationMethod = transport.NewMethod[model.Extent, empty](54)
+	reserveMethod             = transport.NewMethod[reserveRequest, empty](55)
 )
 
 type empty struct{}
@@ -58,6 +59,12 @@ type followResponse struct {
 	Inode    uint64
 	Size     int64
 	Complete bool
+}
+
+// reserveRequest precedes the write of Size bytes to the extent ID.
+type reserveRequest struct {
+	ID   model.ExtentID
+	Size int64
 }
 
 // commitRequest names a finished file in one of the WriterDirectories.

@@ -91,11 +91,13 @@ func (c *Cache) chooseChunkPeer(extent model.Extent, index int) model.NodeID {
 // fillChunk handles a miss: it tries the cache peer, then the holders.
 func (c *Cache) fillChunk(ctx context.Context, extent model.Extent, index int, store func(chunkfile.Chunk) error) error {
 	consume := func(chunk chunkfile.Chunk) error {
+		if err := c.reserveRequiredBytes(int64(len(chunk.Data))); err != nil {
+			return err
+		}
 		if err := store(chunk); err != nil { // With a full disk, the request is repeated at the next owner.
 			return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "store chunk %d of extent %s", index, extent.ID), err)
 		}
 		filledBytes.Add(float64(len(chunk.Data)))
-		c.addStoredBytes(int64(len(chunk.Data)))
 		c.queueWriteback(extent, index)
 		return nil
 	}

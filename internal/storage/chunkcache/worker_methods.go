@@ -12,6 +12,7 @@ import (
 // RegisterWorkerMethods serves the calls of a Client on mux.
 func (c *Cache) RegisterWorkerMethods(mux *transport.Mux) {
 	loadMethod.Handle(mux, c.handleLoad)
+	reserveMethod.Handle(mux, c.handleReserve)
 	commitMethod.Handle(mux, c.handleCommit)
 	followMethod.Handle(mux, func(ctx context.Context, request *followRequest) (*followResponse, error) {
 		progress, err := c.config.Store.WaitForBytes(ctx, request.ID, request.Offset)

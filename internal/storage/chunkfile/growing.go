@@ -41,6 +41,9 @@ func NewGrowing(directory string, dirtyBytes int64) (*Growing, error) {
 // Path returns the temporary path.
 func (g *Growing) Path() string { return g.writer.Path() }
 
+// SetReserver is that of Writer. Only the goroutine that writes may call it.
+func (g *Growing) SetReserver(reserve func(size int64) error) { g.writer.SetReserver(reserve) }
+
 // Inode returns the file's inode number.
 func (g *Growing) Inode() uint64 { return g.writer.inode }
 

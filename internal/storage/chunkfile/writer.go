@@ -47,6 +47,9 @@ type Writer struct {
 	// bypassesCache makes whole chunks direct writes. Allocating the page cache is most of the
 	// CPU time of a write. See journal/measurements/mixed-scenario.md.
 	bypassesCache bool
+	// reserve, unless it is nil, has granted reservedBytes.
+	reserve       func(size int64) error
+	reservedBytes int64
 	// err is permanent: the kernel reports a failed writeback only once.
 	err error
 }
@@ -82,6 +85,19 @@ func NewWriter(directory string, dirtyBytes int64) (*Writer, error) {
 	return w, nil
 }
 
+// SetReserver has the writer call reserve before it appends more content. An error of reserve fails the writer.
+func (w *Writer) SetReserver(reserve func(size int64) error) { w.reserve = reserve }
+
+// reserveSpace doubles the reservation up to a chunk, so that short writes cause few calls.
+func (w *Writer) reserveSpace(size int64) error {
+	if w.reserve == nil || w.size+size <= w.reservedBytes {
+		return nil
+	}
+	step := max(size, min(w.reservedBytes, ChunkBytes))
+	w.reservedBytes += step
+	return w.reserve(step)
+}
+
 // Path returns the temporary path.
 func (w *Writer) Path() string { return w.file.Name() }
 
@@ -101,6 +117,9 @@ func (w *Writer) Write(data []byte) (int, error) {
 
 // writePart appends bytes that lie within one chunk.
 func (w *Writer) writePart(part []byte) error {
+	if err := w.reserveSpace(int64(len(part))); err != nil {
+		return err
+	}
 	if err := w.appendBytes(part); err != nil {
 		return err
 	}

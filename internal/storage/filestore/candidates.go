@@ -11,6 +11,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/failpoint"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/threads"
@@ -109,8 +110,21 @@ func (c *Candidates) findDigest(digest uint64) int {
 	return slices.IndexFunc(c.Files, func(file *Candidate) bool { return file.GetDigest() == digest })
 }
 
-func (c *Candidates) addDownload(ctx context.Context, node model.NodeID, expectedDigest uint64) error {
+// createWriter starts another file of the extent, if that leaves minFreeBytes free.
+func (c *Candidates) createWriter(minFreeBytes int64) (*chunkfile.Writer, error) {
+	disk := c.store.space.disk
+	if err := disk.Reserve(0, minFreeBytes+c.extent.Size); err != nil {
+		return nil, err
+	}
 	writer, err := chunkfile.NewWriter(c.store.GetTemporaryDirectory(), chunkfile.DurableDirtyBytes)
+	if err == nil {
+		writer.SetReserver(func(size int64) error { return disk.Reserve(size, minFreeBytes) })
+	}
+	return writer, err
+}
+
+func (c *Candidates) addDownload(ctx context.Context, node model.NodeID, expectedDigest uint64) error {
+	writer, err := c.createWriter(diskspace.MinForTemporaryFiles)
 	if err != nil {
 		return err
 	}
@@ -178,7 +192,11 @@ func (c *Candidates) Accept(chosen *Candidate, mayBeMapped bool) error {
 		return nil
 	}
 	// The file is rewritten, because a power loss could leave a part of an appended id.
-	writer, err := chunkfile.NewWriter(s.GetTemporaryDirectory(), chunkfile.DurableDirtyBytes)
+	minFreeBytes := int64(diskspace.MinForExtents)
+	if !chosen.isCurrent {
+		minFreeBytes = diskspace.MinForHousekeeping
+	}
+	writer, err := c.createWriter(minFreeBytes)
 	if err != nil {
 		return err
 	}

@@ -74,6 +74,9 @@ func (s *Store) install(id model.ExtentID, temporaryPath string, isVerified bool
 	if err := s.moveIntoShard(id, temporaryPath); err != nil {
 		return err
 	}
+	s.closeFiles(func(openID model.ExtentID, open *chunkfile.File) bool {
+		return openID == id && open.Inode() != file.Inode()
+	}) // That frees the replaced file.
 	s.recordVerification(id, file.Size(), isVerified)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/cluster/health"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/failpoint"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
@@ -48,19 +49,24 @@ func (t *transfer) discardFile() {
 // Pull returns once a verified copy of source is durable here as id. It reads from
 // source.Node if that is set, and otherwise or after a failure from the replicas.
 // Concurrent calls share one transfer, and a call resumes a recently failed one.
-// Every failure has the code Unavailable.
+// It leaves diskspace.MinForExtents free. A failure has the code Unavailable, or Overloaded for a lack of space.
 func (s *Store) Pull(ctx context.Context, id model.ExtentID, source model.Extent) error {
-	s.CancelRetirement(id)
-	return s.runTransfer(ctx, id, source, false)
+	return s.PullWithWatermark(ctx, id, source, diskspace.MinForExtents)
 }
 
-// PullLimited is Pull under the rate limit of RepairLimiter.
+// PullWithWatermark is Pull that leaves minFreeBytes free.
+func (s *Store) PullWithWatermark(ctx context.Context, id model.ExtentID, source model.Extent, minFreeBytes int64) error {
+	s.CancelRetirement(id)
+	return s.runTransfer(ctx, id, source, false, minFreeBytes)
+}
+
+// PullLimited is Pull under the rate limit of RepairLimiter, for a published extent.
 func (s *Store) PullLimited(ctx context.Context, id model.ExtentID, source model.Extent) error {
 	s.CancelRetirement(id)
-	return s.runTransfer(ctx, id, source, true)
+	return s.runTransfer(ctx, id, source, true, diskspace.MinForWrites)
 }
 
-func (s *Store) runTransfer(ctx context.Context, id model.ExtentID, source model.Extent, limited bool) error {
+func (s *Store) runTransfer(ctx context.Context, id model.ExtentID, source model.Extent, limited bool, minFreeBytes int64) error {
 	t := s.joinTransfer(id)
 	if !limited {
 		t.unlimitedCount.Add(1)
@@ -69,7 +75,7 @@ func (s *Store) runTransfer(ctx context.Context, id model.ExtentID, source model
 	err := t.copyLock.Acquire(ctx, 1)
 	if err == nil {
 		if s.adoptBase(ctx, id, source.Size); !s.hasReadableCopy(id, source.Size) {
-			err = s.runAttempt(ctx, t, id, source)
+			err = s.runAttempt(ctx, t, id, source, minFreeBytes)
 		}
 		if err == nil {
 			t.discardFile()
@@ -84,7 +90,16 @@ func (s *Store) runTransfer(ctx context.Context, id model.ExtentID, source model
 }
 
 func newPullError(id model.ExtentID, cause error) error {
-	return status.Errorf(status.Unavailable, "pull extent %s: %v", id, cause)
+	return ConvertPullError("pull extent "+id.String(), cause)
+}
+
+// ConvertPullError gives cause, which has failed action, the code Unavailable. A lack of space keeps the code Overloaded.
+func ConvertPullError(action string, cause error) error {
+	code := status.Unavailable
+	if status.GetCode(cause) == status.Overloaded {
+		code = status.Overloaded
+	}
+	return status.Errorf(code, "%s: %v", action, cause)
 }
 
 func (s *Store) joinTransfer(id model.ExtentID) *transfer {
@@ -119,13 +134,14 @@ func (s *Store) hasReadableCopy(id model.ExtentID, size int64) bool {
 	return size == model.UnknownSize || size == file.Size()
 }
 
-func (s *Store) runAttempt(ctx context.Context, t *transfer, id model.ExtentID, source model.Extent) error {
+func (s *Store) runAttempt(ctx context.Context, t *transfer, id model.ExtentID, source model.Extent, minFreeBytes int64) error {
 	if err := s.checkReplaceable(id); err != nil {
 		return err
 	}
 	var lastSender model.NodeID
 	endAttempt, err := s.startAttempt(t)
 	if err == nil {
+		t.file.SetReserver(func(size int64) error { return s.ReserveExtentBytes(size, minFreeBytes) })
 		lastSender, err = s.copyChunks(ctx, t, id, source)
 	}
 	if err == nil {
@@ -134,8 +150,11 @@ func (s *Store) runAttempt(ctx context.Context, t *transfer, id model.ExtentID, 
 		err = s.install(id, t.file.Path(), source.Node != 0 || s.equalsVerifiedFile(ctx, lastSender, id, t.file.Path()))
 	}
 	endAttempt(err)
-	// An upload is not repeated under the same id, so its partial copy is of no use.
-	if err != nil && source.ID != id && t.file != nil {
+	if err == nil || t.file == nil {
+		return err
+	}
+	// An upload is not repeated under the same id, so its partial copy is of no use. Neither is one that cannot be appended to.
+	if _, _, writeErr := t.file.GetProgress(); source.ID != id || writeErr != nil {
 		t.file.Fail(err)
 		t.file.Close()
 	}
@@ -188,6 +207,9 @@ func (s *Store) copyChunks(ctx context.Context, t *transfer, id model.ExtentID, 
 			err := s.copyFromNode(ctx, t, candidate)
 			if err == nil {
 				return candidate.Node, nil
+			}
+			if _, _, writeErr := t.file.GetProgress(); writeErr != nil {
+				return 0, writeErr
 			}
 			firstErr = cmp.Or(firstErr, err)
 		}

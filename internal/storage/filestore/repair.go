@@ -9,6 +9,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
 )
 
@@ -56,7 +57,7 @@ func (s *Store) VerifySize(extent model.Extent) {
 func (s *Store) startReplacement(id model.ExtentID, size int64) {
 	s.markUnreliable(id)
 	s.startRepair(id, func() error {
-		return s.runTransfer(s.lifetime, id, model.Extent{ID: id, Size: size}, true)
+		return s.runTransfer(s.lifetime, id, model.Extent{ID: id, Size: size}, true, diskspace.MinForHousekeeping)
 	})
 }
 

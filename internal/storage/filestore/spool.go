@@ -5,6 +5,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/diskio"
 )
 
@@ -16,6 +17,8 @@ type Spool struct {
 	store *Store
 	id    model.ExtentID
 	file  *chunkfile.Growing
+	// reservedBytes is the spool's part of spaceState.spooledBytes. Store.mutex guards it.
+	reservedBytes int64
 }
 
 // NewLocalID returns a random id for a node-local extent.
@@ -38,10 +41,25 @@ func (s *Store) CreateSpool() (*Spool, error) {
 		return nil, err
 	}
 	spool := &Spool{store: s, id: NewLocalID(), file: file}
+	file.SetReserver(spool.reserveBytes)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.spools[spool.id] = spool
 	return spool, nil
+}
+
+func (s *Spool) reserveBytes(size int64) error {
+	space := &s.store.space
+	if err := space.disk.ReserveTemporary(size, space.spooledBytes.Load(), diskspace.SpoolAllowanceBytes); err != nil {
+		return err
+	}
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	if s.store.spools[s.id] != nil {
+		s.reservedBytes += size
+		space.spooledBytes.Add(size)
+	}
+	return nil
 }
 
 // Extent returns the source to pass to Pull.
@@ -64,8 +82,10 @@ func (s *Spool) Finish(err error) {
 
 // Remove deletes the spool, which fails the Pulls that have not read all of it. It is idempotent.
 func (s *Spool) Remove() {
-	s.store.mutex.Lock()
-	delete(s.store.spools, s.id)
-	s.store.mutex.Unlock()
 	s.file.Close()
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	delete(s.store.spools, s.id)
+	s.store.space.spooledBytes.Add(-s.reservedBytes)
+	s.reservedBytes = 0
 }

@@ -18,6 +18,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/status"
@@ -51,6 +52,7 @@ type Store struct {
 	lifetime      context.Context
 	endLifetime   context.CancelFunc
 	background    sync.WaitGroup
+	space         spaceState
 	// spareSpoolDirectory may be empty.
 	spareSpoolDirectory string
 	// Above half of openFileLimit, a sweep closes every unused file.
@@ -101,6 +103,7 @@ func Open(directory string, network *transport.Network, nodes model.Directory) (
 	if err := s.recoverDirectory(directory); err != nil {
 		return nil, err
 	}
+	s.space.disk = diskspace.NewMonitor(s.directory)
 	if err := s.hideMarkedBases(); err != nil {
 		return nil, err
 	}

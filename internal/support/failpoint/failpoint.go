@@ -62,6 +62,9 @@ const RequestAudit Name = "request-audit"
 // LowDiskSpace makes a node see 300 MiB of free space.
 const LowDiskSpace Name = "low-disk-space"
 
+// ScarceDiskSpace makes a node see 520 MiB of free space, which suffices only for small writes.
+const ScarceDiskSpace Name = "scarce-disk-space"
+
 // LostSpillPage makes each temporary file of a worker lose a page before it is read.
 const LostSpillPage Name = "lost-spill-page"
 

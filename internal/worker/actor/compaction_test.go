@@ -87,8 +87,10 @@ func TestHost_Prepare_waitsForCompactionWhenBacklogged(t *testing.T) {
 	}
 	r.push(mutations[1:]...)
 	require.Equal(t, &actorapi.PrepareResponse{Backlogged: true, NeedsMinorCompaction: true}, r.push(mutations[0]))
+	deletion := newMutation(nil, newUpdate("heads/1", mutations[1].Updates[0].New, object.ID{}))
+	require.Equal(t, make([]model.PushResult, 1), r.push(deletion).Results, "a deletion does not wait")
 	require.Equal(t, make([]model.PushResult, 2), r.push(mutations[0], r.stageCompaction()).Results)
-	require.Equal(t, len(mutations), r.openView().Refs.Len())
+	require.Equal(t, len(mutations)-1, r.openView().Refs.Len())
 }
 
 // modelRepository pairs a repository with the refs and commits that it must have.

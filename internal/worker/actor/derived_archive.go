@@ -12,8 +12,8 @@ import (
 )
 
 // ArchiveWriter writes the archive of tree, whose bytes depend only on tree and options. If that is
-// too large to cache, it writes nothing and returns false.
-type ArchiveWriter func(ctx context.Context, output io.Writer, store *odb.Store, tree object.ID, options ArchiveOptions) (isWritten bool, err error)
+// too large to cache, it writes nothing and returns false. It passes the measured size to checkSpace before it writes.
+type ArchiveWriter func(ctx context.Context, output io.Writer, store *odb.Store, tree object.ID, options ArchiveOptions, checkSpace func(context.Context, int64) error) (isWritten bool, err error)
 
 // OpenDerivedArchive returns the archive of tree, which must be visible, from the node that builds it for the
 // whole cluster. It returns nil if that archive is not cached and cannot be.
@@ -35,7 +35,7 @@ func (e *fetchEnvironment) buildArchive(store *odb.Store, spec *deriveSpec) (*ac
 		return nil, err
 	}
 	defer output.Abort()
-	if isWritten, err := e.host.writeArchive(e.ctx, output, store, spec.Root, *spec.Archive); err != nil || !isWritten {
+	if isWritten, err := e.host.writeArchive(e.ctx, output, store, spec.Root, *spec.Archive, e.host.extents.CheckSharedSpace); err != nil || !isWritten {
 		return &actorapi.DeriveResponse{}, err
 	}
 	return commitDerivedExtent(output)

@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
@@ -70,6 +71,10 @@ type Host struct {
 // NewHost returns a host without active actors.
 func NewHost(config Config) *Host {
 	objects := odb.NewCache(budget.ObjectCacheBytes, config.SpillDirectory)
+	disk := diskspace.NewMonitor(config.SpillDirectory)
+	objects.ReserveSpillBytes = func(size, heldBytes int64) error {
+		return disk.ReserveTemporary(size, heldBytes, diskspace.SpillAllowanceBytes)
+	}
 	return &Host{
 		dataDirectory: config.DataDirectory,
 		quota:         config.Quota,

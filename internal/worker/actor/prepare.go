@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	"gitfleet/internal/git/odb"
@@ -60,6 +61,10 @@ func (h *Host) beginBatch(ctx context.Context, state *model.RepoState, clusterVe
 	return d, committed, nil
 }
 
+func mayAddPack(mutation actorapi.Mutation) bool {
+	return len(mutation.Pack) > 0 || len(mutation.PendingPack) > 0 || !model.OnlyDeletesRefs(mutation.Updates)
+}
+
 func getNextOrdinal(own *layer.Layer) int64 {
 	if len(own.Packs) == 0 {
 		return 0
@@ -89,7 +94,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	if d.isEmpty() && !request.KeepsLineage && housekeeping.HasExcessRefs(d.inherited.layers) {
 		return &actorapi.PrepareResponse{Backlogged: true, NeedsMinorCompaction: true}, nil
 	}
-	if d.isEmpty() && housekeeping.IsBacklogged(d.base) {
+	if d.isEmpty() && housekeeping.IsBacklogged(d.base) && slices.ContainsFunc(request.Mutations, mayAddPack) {
 		response := &actorapi.PrepareResponse{Backlogged: true}
 		requestCompactions(response, d.base)
 		return response, nil

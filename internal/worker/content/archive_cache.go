@@ -15,14 +15,18 @@ import (
 const maxCachedArchiveBytes = 512 << 20
 
 // WriteCachedArchive is the actor.ArchiveWriter.
-func WriteCachedArchive(ctx context.Context, output io.Writer, store *odb.Store, tree object.ID, options actor.ArchiveOptions) (isWritten bool, err error) {
+func WriteCachedArchive(ctx context.Context, output io.Writer, store *odb.Store, tree object.ID, options actor.ArchiveOptions, checkSpace func(context.Context, int64) error) (isWritten bool, err error) {
 	r := &request{ctx: ctx, store: store, account: store.GetAccount(), format: store.GetFormat(), treeIsEmpty: map[object.ID]bool{}}
 	if r.account.IsLimited() {
 		return false, budget.ErrOverLimit
 	}
-	if _, err := r.measureArchive(tree, options, maxCachedArchiveBytes); errors.Is(err, budget.ErrOverLimit) {
+	size, err := r.measureArchive(tree, options, maxCachedArchiveBytes)
+	if errors.Is(err, budget.ErrOverLimit) {
 		return false, nil
 	} else if err != nil {
+		return false, err
+	}
+	if err := checkSpace(ctx, size); err != nil {
 		return false, err
 	}
 	return true, r.writeArchive(output, tree, options)

@@ -29,6 +29,8 @@ type Stage struct {
 	ID       model.UploadID
 	repo     model.RepoID
 	released chan struct{}
+	// MinFreeBytes, unless it is 0, replaces diskspace.MinForExtents for the extents. It is set before BuildAndReplicate.
+	MinFreeBytes int64
 
 	// built is closed once extents and PendingPack are set.
 	built       chan struct{}
@@ -72,6 +74,9 @@ func (s *Stage) Release() {
 // BuildAndReplicate runs build, which writes the stage's extents on this node, and returns
 // once a quorum holds them. The other replicas copy spool, if it is set, while build runs.
 func (s *Stage) BuildAndReplicate(ctx context.Context, spool *model.Extent, build func() (*actorapi.StageResponse, error)) (*actorapi.StageResponse, error) {
+	if s.MinFreeBytes != 0 {
+		defer s.leader.Config.Replicas.SetStageWatermark(s.ID, s.MinFreeBytes)()
+	}
 	self, membership := s.leader.Config.Network.Self(), s.leader.Group.GetStatus()
 	peers := slices.DeleteFunc(slices.Concat(membership.Voters, membership.Learners), func(node model.NodeID) bool { return node == self })
 	copyErrors := make(chan error, len(peers))
@@ -123,7 +128,7 @@ func (s *Stage) copyTo(ctx context.Context, node model.NodeID, spool *model.Exte
 	}
 	for _, extent := range s.Extents {
 		extent.Node = network.Self()
-		if _, err := replica.PullExtent.Call(ctx, network.Peer(node), &replica.PullExtentCall{ID: extent.ID, Source: extent, Repo: s.repo}); err != nil {
+		if _, err := replica.PullExtent.Call(ctx, network.Peer(node), &replica.PullExtentCall{ID: extent.ID, Source: extent, Repo: s.repo, MinFreeBytes: s.MinFreeBytes}); err != nil {
 			return err
 		}
 	}

@@ -166,7 +166,7 @@ func (l Leader) attemptCollection(id model.RepoID, isImmediate bool, requester *
 	var collection *actorapi.CollectionRequest
 	var needsMark bool
 	var repository *model.Repository
-	removed, err := l.rewritePacks(id, true, requester, func(current *model.Repository, request *actorapi.StageRequest) (err error) {
+	removed, err := l.rewritePacks(id, true, l.chooseCollectionWatermark(), requester, func(current *model.Repository, request *actorapi.StageRequest) (err error) {
 		repository = current
 		ancestors, describeError := l.service.fork.Bind(l.Leader).DescribeAncestors(l.Context, repository) // One that gives no answer counts as shared.
 		if collection, err = l.NewCollectionRequest(repository, ancestors, isImmediate); err != nil {

@@ -7,7 +7,7 @@ import (
 	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/replica"
-	"gitfleet/internal/support/status"
+	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -28,7 +28,7 @@ func (l Leader) storeLFSSpool(ctx context.Context, spool model.Extent, write *lf
 	extent := model.Extent{ID: request.Stage.NewExtentID(0)}
 	_, extent.Size = write.NewPackReader(nil)
 	if _, err := l.Config.Replicas.PullExtent(ctx, &replica.PullExtentCall{ID: extent.ID, Source: spool, Repo: request.Repo.ID}); err != nil {
-		return nil, status.Errorf(status.Unavailable, "store the LFS object: %v", err)
+		return nil, filestore.ConvertPullError("store the LFS object", err)
 	}
 	// No actor reads PendingPack. It only states that there is an extent to replicate.
 	return &actorapi.StageResponse{PendingPack: []byte{0}, Extents: []model.Extent{extent}}, nil

@@ -33,7 +33,7 @@ func (l Leader) CommitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		if repository, err = kernel.FindTarget(c, &request.Target); err != nil {
 			return err
 		}
-		if err := l.CheckPushAllowed(repository, diskspace.MinForWrites); err != nil {
+		if err := l.CheckPushAllowed(repository, chooseWatermark(request)); err != nil {
 			return err
 		}
 		return cmp.Or(c.CheckAttemptStart(call.Attempt), l.CheckIdempotencyLimit(c, &request.Target, request.Idempotency))
@@ -92,6 +92,14 @@ func (l Leader) submitPush(ctx context.Context, repository *model.Repository, wr
 	}
 	defer permit.ReleaseWithin(rowBytesQuantum)()
 	return l.State.Writes.Submit(repository.State.ID, write, l.State.RunBatch)
+}
+
+// chooseWatermark returns the free space that request needs. The deletion of refs is a step in freeing a full disk.
+func chooseWatermark(request *shardapi.PushRequest) int64 {
+	if len(request.Pack) == 0 && request.Spool == nil && model.OnlyDeletesRefs(request.Updates) {
+		return diskspace.MinForRefDeletions
+	}
+	return diskspace.MinForWrites
 }
 
 // recordStages reports a finished write. The stage "write" also covers its wait for earlier batches.

@@ -8,8 +8,8 @@ import (
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/support/failpoint"
-	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -73,7 +73,7 @@ func (l Leader) ingestSpool(ctx context.Context, spool model.Extent, request *ac
 		<-pulled
 	}
 	if ctx.Err() != nil {
-		return nil, status.Errorf(status.Unavailable, "store the pack: %v", context.Cause(ctx))
+		return nil, filestore.ConvertPullError("store the pack", context.Cause(ctx))
 	}
 	return response, err
 }

@@ -49,7 +49,7 @@ func (l Leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 	}
 	response.Advertisement.DefaultBranch = state.DefaultBranch
 	if call.ForPush {
-		if err := l.CheckPushAllowed(repository, diskspace.MinForWrites); err != nil {
+		if err := l.CheckPushAllowed(repository, diskspace.MinForRefDeletions); err != nil { // The push may only delete refs.
 			return nil, err
 		}
 	}

@@ -1,0 +1,95 @@
+package product
+
+import (
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/support/failpoint"
+	"gitfleet/test/testcluster"
+)
+
+// startFixtureWithDiskLimit returns a function that sets a failpoint on every node.
+func startFixtureWithDiskLimit(t *testing.T) (*fixture, func(failpoint.Name)) {
+	directory := t.TempDir()
+	f := startFixtureWithOptions(t, testcluster.Options{NodeFlags: []string{"--restore-window=1h"}, ConfigureNode: func(node *testcluster.Node) {
+		node.Command = append([]string{"env", failpoint.DirectoryVariable + "=" + directory}, node.Command...)
+	}})
+	return f, func(name failpoint.Name) {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, string(name)), nil, 0o600))
+	}
+}
+
+func TestFullDisksAllowEveryStepThatFreesSpace(t *testing.T) {
+	f, setFailpoint := startFixtureWithDiskLimit(t)
+	const path = "/v1/repos/team/app"
+	repository, keptTip := f.createWithLargePack("team/app")
+	workTree := testcluster.CloneWorkTree(t, repository.GetAuthenticatedRemote())
+	droppedTip := workTree.CommitFile("dropped", testcluster.GenerateBytes(2, 2<<20))
+	workTree.RunGit("push", "origin", "HEAD:refs/heads/first", "HEAD:refs/heads/second")
+	f.createWithLargePack("other/deleted")
+	f.Nodes[0].DeleteRepository("other/deleted")
+	token := f.mintToken(api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
+
+	setFailpoint(failpoint.LowDiskSpace)
+	testcluster.WaitUntil(t, func() error {
+		if response := f.Nodes[0].Send("PUT", path+"/refs/tags/probe", api.RefRequest{Target: keptTip}); response.StatusCode != http.StatusTooManyRequests {
+			f.Nodes[0].Send("DELETE", path+"/refs/tags/probe?expected_id="+keptTip, nil)
+			return response
+		}
+		return nil
+	})
+	_, err := workTree.TryGit("push", "origin", "HEAD:refs/heads/third")
+	require.ErrorContains(t, err, "429")
+
+	workTree.RunGit("push", "origin", ":first")
+	f.requireStatus(204, f.AdminToken, "DELETE", path+"/refs/heads%2Fsecond?expected_id="+droppedTip, nil)
+	f.requireStatus(200, f.AdminToken, "POST", path+"/gc", api.GarbageCollectionRequest{Prune: api.PruneNow})
+	f.requireStatus(404, f.AdminToken, "GET", path+"/commits/"+droppedTip, nil)
+	testcluster.CloneWorkTree(t, repository.GetAuthenticatedRemote()).RunGit("fsck", "--full")
+	f.requireStatus(204, f.AdminToken, "DELETE", "/v1/tokens/"+token.ID, nil)
+	f.requireStatus(200, f.AdminToken, "POST", "/v1/repos/other/deleted/restore", nil)
+
+	cli := f.newCommandLine()
+	cli.runCommand("repo", "delete", "other/deleted")
+	require.Len(t, runJSON[[]api.Repository](cli, "repo", "list"), 1)
+	cli.runCommand("repo", "usage", "other")
+	records := f.Nodes[0].ListAuditRecords("other")
+	deletion := records[len(records)-1]
+	cli.runCommand("repo", "delete", deletion.Repo, "--id", deletion.RepoID, "--purge")
+	cli.runCommand("repo", "delete", "--namespace", "team", "--purge")
+	f.waitUntilCollected("other")
+	f.waitUntilCollected("team")
+}
+
+func TestSmallPushesContinueWhileDisksRefuseLargeOnes(t *testing.T) {
+	f, setFailpoint := startFixtureWithDiskLimit(t)
+	_, tip := f.createWithReadme("team/app")
+	setFailpoint(failpoint.ScarceDiskSpace)
+	for index := range uint64(300) { // Their inline packs exceed the 12 MiB at which pushes wait for a compaction.
+		content := base64.StdEncoding.EncodeToString(testcluster.GenerateBytes(index, 56<<10))
+		tip = f.createCommit("team/app", newCommitRequest("main", tip, "data", content))
+	}
+}
+
+func TestArchivesStayWithinTheCache(t *testing.T) {
+	const cacheBytes = 8 << 20
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, NodeFlags: []string{"--cache-bytes=8MiB"}})
+	workTree := testcluster.NewWorkTree(t)
+	workTree.CommitFile("large", testcluster.GenerateBytes(1, 3<<20))
+	repository := f.Nodes[0].CreateRepository("team/app")
+	workTree.RunGit("push", repository.GetAuthenticatedRemote(), "main")
+	for index := range 6 {
+		require.Greater(t, len(f.getContent(fmt.Sprintf("/archive?prefix=%d/", index))), 3<<20)
+	}
+	paths, err := filepath.Glob(filepath.Join(f.Nodes[0].DataDirectory, "cache", "files", "*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	require.LessOrEqual(t, len(paths), cacheBytes/(3<<20))
+}
