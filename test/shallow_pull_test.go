@@ -12,6 +12,7 @@ import (
 
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -159,4 +160,22 @@ func TestFetch_withoutADepthTruncatesNoOtherBranch(t *testing.T) {
 	older.RunGit("push", "origin", "HEAD:refs/land/main")
 	client.RunGit("fetch")
 	require.Equal(t, expectedCount, countCommits(t, client, "release"))
+}
+
+func TestFetch_knownIssueLeavesGoGitWithoutAParent(t *testing.T) {
+	t.Parallel()
+	const name = "team/app"
+	node, upstream := startLongHistory(t, name)
+	older := testcluster.CloneWorkTree(t, node.GetRemote(name), "--depth=1")
+	upstream.AddCommits(3, 1, 20)
+	upstream.RunGit("push", node.GetRemote(name), "main")
+	client := gitClient{testcluster.NewEmptyDirectory(t), "go-git", findClientInstallation(t)}
+	client.runOperation(t, "shallow-clone", node.GetRemote(name))
+	older.CommitFile("older", nil)
+	older.RunGit("push", "origin", "HEAD:refs/land/main")
+	client.runOperation(t, "fetch", node.GetRemote(name))
+	knownbug.ExpectFailure(t, "a shallow go-git clone gets a commit without its parent", func(t require.TestingT) {
+		_, err := client.TryGit("fsck", "--full")
+		require.NoError(t, err)
+	})
 }

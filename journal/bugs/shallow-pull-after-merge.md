@@ -1,5 +1,7 @@
 # A landing by merge made shallow clones download the whole history
 
+Superseded: this fix [gave wrong answers](unrequested-shallow-boundary.md), and was removed.
+
 Found by an independent timing of landings on the history of Django, 35,233 commits. One agent clones with `--depth=1`, the branch moves,
 a second agent clones, and the first one lands. The second parent of the merge has a parent behind the second agent's boundary. Git treats a
 shallow commit as having no parents, so its next `git pull` gets every ancestor of that commit. Stock git does the same, but

@@ -315,7 +315,7 @@ func TestForceRecover_listsRepositoriesWithoutAUsableDatabase(t *testing.T) {
 	require.Equal(t, []string{damaged.Name}, d.recoverAllShards().UnreadableRepositories)
 }
 
-// The lost nodes run the previous release, so the recovery itself raises the cluster version.
+// The lost nodes run the previous release, so the version rises only when they are removed after the recovery.
 func TestForceRecover_restoresPinsAndRevocationsWhenClusterVersionRises(t *testing.T) {
 	d := startDataLossWith(t, testcluster.GetReleasedExecutable(t, testcluster.PreviousRelease))
 	for _, node := range []*testcluster.Node{d.gateway, d.survivor} {
@@ -336,10 +336,15 @@ func TestForceRecover_restoresPinsAndRevocationsWhenClusterVersionRises(t *testi
 	d.dropWrites(func() {
 		fork = d.forkRepository(parent, "fork", d.intactShard)
 		d.gateway.Call(http.MethodDelete, "/v1/tokens/"+revoked.ID, nil, nil)
-		require.EqualValues(t, model.ClusterVersion4, d.gateway.GetStatus().ClusterVersion)
+		require.EqualValues(t, model.MinClusterVersion, d.gateway.GetStatus().ClusterVersion)
 	})
 	d.recoverAllShards()
-	d.WaitForStatus(func(status *api.Cluster) bool { return status.ClusterVersion == int(model.ClusterVersion5) })
+	for _, node := range d.lost {
+		testcluster.WaitUntil(t, func() error {
+			return d.gateway.TryCall(http.MethodDelete, "/v1/cluster/nodes/"+node.ID+"?accept_data_loss=true", nil, nil)
+		})
+	}
+	d.WaitForStatus(func(status *api.Cluster) bool { return status.ClusterVersion == int(model.SupportedClusterVersion) })
 
 	d.waitForLogLine(fmt.Sprintf(`restored pins.* shard=%d\b`, d.rolledBackShard))
 	require.Equal(t, http.StatusUnauthorized, d.gateway.WithToken(revoked.Token).Send(http.MethodGet, "/v1/repos/"+parent, nil).StatusCode)

@@ -250,16 +250,20 @@ func TestMigration_endsNoWorkerThatHasMappedAnIndex(t *testing.T) {
 	target.RunGit("add", ".")
 	d.pushCommit(target, smallPushBytes)
 	require.Len(t, owner.ListFiles("blobs/1"), 2)
-	last := d.listOtherNodes(owner)[0]
-	d.restartWithExecutable(testcluster.GetExecutable(t), d.listOtherNodes(last)...)
+	directory := t.TempDir()
+	holdPath := filepath.Join(directory, string(failpoint.ExtentRewrite))
+	require.NoError(t, os.WriteFile(holdPath, nil, 0o600))
+	for _, node := range d.cluster.Nodes {
+		node.Command = slices.Concat([]string{"env", failpoint.DirectoryVariable + "=" + directory, testcluster.GetExecutable(t)}, node.Command[1:])
+	}
+	d.restartWithExecutable("env")
+	testcluster.WaitUntil(t, func() error { _, err := os.Stat(holdPath + failpoint.ReachedSuffix); return err })
 	readFileThroughIndex := func(name string) {
 		require.Equal(t, http.StatusOK, owner.Send(http.MethodGet, "/v1/repos/team/app/raw?path="+name, nil).StatusCode)
 	}
 	readFileThroughIndex("file-1")
 
-	installCurrentBinary(last, testcluster.GetExecutable(t))
-	last.Restart()
-	d.waitForVersion(model.SupportedClusterVersion)
+	require.NoError(t, os.Remove(holdPath))
 	d.waitForVerifiedFiles()
 	readFileThroughIndex("file-2")
 	require.NotRegexp(t, "worker exit", string(readFile(t, owner.LogPath)))

@@ -11,6 +11,8 @@ import (
 const (
 	// maxBaseCount bounds the merge bases of two commits, and maxBaseDepth the levels at which those have several.
 	maxBaseCount, maxBaseDepth = 16, 10_000
+	// maxTiedBaseCount bounds the bases with one commit time. n of them take about n<<(n-1) merges.
+	maxTiedBaseCount = 8
 	// maxVirtualBaseCacheBytes bounds a virtualBaseCache.
 	maxVirtualBaseCacheBytes = 1 << 20
 )
@@ -83,38 +85,66 @@ func (m baseMerge) getBaseTree(bases []odb.Location, depth int) (object.ID, erro
 }
 
 // mergeInGitOrder merges bases, which are sorted by commit time, oldest first. Git's order of equal times depends on
-// its traversal, so then each base is tried as the last one, and the results must agree.
-func (m baseMerge) mergeInGitOrder(bases []odb.Location, depth int) (object.ID, error) {
-	tree, err := m.mergeInOrder(bases, depth)
-	hasEqualTime := func(a, b odb.Location) bool { return m.store.GetCommit(a).Time == m.store.GetCommit(b).Time }
-	if len(bases) == 2 || len(slices.CompactFunc(slices.Clone(bases), hasEqualTime)) == len(bases) {
-		return tree, err
+// its traversal, so every such order must give the same tree.
+func (m baseMerge) mergeInGitOrder(bases []odb.Location, depth int) (tree object.ID, err error) {
+	if len(bases) == 2 { // A clean merge is symmetric.
+		return m.addBase(bases[:1], m.getTreeID(bases[0]), bases[1], depth)
 	}
-	for first := 1; first < len(bases) && err == nil; first++ {
-		var other object.ID
-		if other, err = m.mergeInOrder(slices.Concat(bases[first:], bases[:first]), depth); other != tree && err == nil {
-			err = newRefusal("the result depends on their order")
+	for start, end := 0, 0; start < len(bases) && err == nil; start = end {
+		for end < len(bases) && m.store.GetCommit(bases[end]).Time == m.store.GetCommit(bases[start]).Time {
+			end++
 		}
+		tree, err = m.addTiedBases(bases[:start], tree, bases[start:end], depth)
 	}
 	return tree, err
 }
 
-func (m baseMerge) mergeInOrder(bases []odb.Location, depth int) (object.ID, error) {
-	tree := m.getTreeID(bases[0])
-	for index := 1; index < len(bases); index++ {
-		olderBases, err := m.findMergeBases(m.history, bases[:index], bases[index:index+1])
-		if err != nil {
-			return tree, err
+// addTiedBases is addBase for each of tied. It refuses unless each subset of tied gives one tree, whichever base is its last.
+func (m baseMerge) addTiedBases(merged []odb.Location, tree object.ID, tied []odb.Location, depth int) (object.ID, error) {
+	if len(tied) > maxTiedBaseCount {
+		return tree, newRefusal("more than %d bases with one commit time are not supported", maxTiedBaseCount)
+	}
+	trees := make([]object.ID, 1<<len(tied)) // The index is the bit set of a subset.
+	trees[0] = tree
+	for subset := range trees {
+		included := slices.Clone(merged)
+		for index, base := range tied {
+			if subset&(1<<index) != 0 {
+				included = append(included, base)
+			}
 		}
-		olderTree, err := m.getBaseTree(olderBases, depth+1)
-		if err != nil {
-			return tree, err
-		}
-		if tree, err = m.MergeTrees(olderTree, tree, m.getTreeID(bases[index])); err != nil {
-			return tree, err
+		for index, base := range tied {
+			superset := subset | 1<<index
+			if superset == subset {
+				continue
+			}
+			result, err := m.addBase(included, trees[subset], base, depth)
+			if err != nil {
+				return tree, err
+			}
+			if !trees[superset].IsZero() && trees[superset] != result {
+				return tree, newRefusal("the result depends on their order")
+			}
+			trees[superset] = result
 		}
 	}
-	return tree, nil
+	return trees[len(trees)-1], nil
+}
+
+// addBase merges base into tree, which is the merge of the bases merged.
+func (m baseMerge) addBase(merged []odb.Location, tree object.ID, base odb.Location, depth int) (object.ID, error) {
+	if len(merged) == 0 {
+		return m.getTreeID(base), nil
+	}
+	olderBases, err := m.findMergeBases(m.history, merged, []odb.Location{base})
+	if err != nil {
+		return tree, err
+	}
+	olderTree, err := m.getBaseTree(olderBases, depth+1)
+	if err != nil {
+		return tree, err
+	}
+	return m.MergeTrees(olderTree, tree, m.getTreeID(base))
 }
 
 // collectCreated adds to objects the created ones that id reaches. A stored tree reaches only stored objects.

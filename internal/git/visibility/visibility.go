@@ -65,12 +65,20 @@ func (c Checker) locateObjects(ids []object.ID) (locations []odb.Location) {
 
 // selectHidden is SelectHidden for objects that a push depends on, unless pushed is nil.
 func (c Checker) selectHidden(objects iter.Seq[odb.Location], pushed *odb.Pack) (hidden revwalk.Set, err error) {
+	return c.selectUnreachable(func(yield func(odb.Location) bool) {
+		for location := range objects {
+			if location.Pack < c.store.GetRestriction().PackCount && !c.store.HasUnrestrictedCopy(c.store.GetHash(location)) && !yield(location) {
+				return
+			}
+		}
+	}, pushed)
+}
+
+// selectUnreachable is selectHidden for objects of the restricted packs, and ignores their copies in later packs.
+func (c Checker) selectUnreachable(objects iter.Seq[odb.Location], pushed *odb.Pack) (hidden revwalk.Set, err error) {
 	restriction := c.store.GetRestriction()
 	var commits, tags, contents revwalk.Set
 	for location := range objects {
-		if location.Pack >= restriction.PackCount || c.store.HasUnrestrictedCopy(c.store.GetHash(location)) {
-			continue
-		}
 		switch c.store.GetType(location) {
 		case object.TypeCommit:
 			commits.Add(location)
@@ -178,8 +186,33 @@ func (c Checker) PrepareMerge(firstPack int) (*odb.Store, error) {
 	if restriction == nil || firstPack < restriction.PackCount {
 		return c.HideObjects()
 	}
-	// Every merged object is visible, and its copy is kept even if a restricted pack has an older one.
+	inheritedBases, err := c.selectResentBases(firstPack)
+	// Every merged object is visible, and its copy is kept even if a restricted pack has an older one, which may be hidden.
 	return c.store.WithVisibility(func(location odb.Location) bool {
-		return location.Pack >= restriction.PackCount || !c.store.HasUnrestrictedCopy(c.store.GetHash(location))
-	}), nil
+		return location.Pack >= restriction.PackCount || inheritedBases.Contains(location) || !c.store.HasUnrestrictedCopy(c.store.GetHash(location))
+	}), err
+}
+
+// selectResentBases returns the visible inherited objects that a delta in the packs from firstPack has as its base, and
+// that the same or a later push has sent again, as a revert does. That copy cannot be the base, so the merge omits it.
+func (c Checker) selectResentBases(firstPack int) (bases revwalk.Set, err error) {
+	firstOwnPack := c.store.GetRestriction().PackCount
+	ownObjects := c.store.WithVisibility(func(location odb.Location) bool { return location.Pack >= firstOwnPack })
+	for offset, merged := range c.store.ListPacks()[firstPack:] {
+		for position := range merged.Index.Len() {
+			entry := merged.Index.GetEntry(position)
+			if !entry.Kind.IsDelta() || !merged.Index.IsExternal(entry.Base) {
+				continue
+			}
+			hash := merged.Index.GetHash(entry.Base)
+			if resent, found := ownObjects.FindHash(hash); found && resent.Pack >= firstPack+offset {
+				if oldest, _ := c.store.FindHash(hash); oldest.Pack < firstOwnPack {
+					bases.Add(oldest)
+				}
+			}
+		}
+	}
+	hidden, err := c.selectUnreachable(bases.All(), nil)
+	bases.RemoveAll(&hidden)
+	return bases, err
 }

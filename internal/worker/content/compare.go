@@ -22,11 +22,16 @@ const maxPageReadBytes = 64 << 20
 // errPageFull ends a traversal at the first item that does not fit in the page.
 var errPageFull = errors.New("page is full")
 
+// treeish is one side of a comparison. commit is nil for a tree.
+type treeish struct {
+	id, tree object.ID
+	commit   *odb.Location
+}
+
 // comparison is a request for the differences between two commits or trees.
 type comparison struct {
 	*request
-	base, head       odb.Location
-	oldTree, newTree object.ID
+	base, head treeish
 	// path is diff.TreeComparison.OnlyPath.
 	path string
 	// renames has the other half of each renamed file, under its old and its new path. It is nil until it is needed.
@@ -43,7 +48,7 @@ func (r *request) startComparison(position cursor) (*comparison, error) {
 	var pathErr, baseErr, headErr error
 	c.path, pathErr = cleanPath(r.query.Get("path"))
 	c.base, baseErr = r.resolveBase(cmp.Or(position.Base, r.query.Get("base")))
-	c.head, headErr = r.resolveTreeish(cmp.Or(position.Commit, r.query.Get("head")))
+	c.head, headErr = r.resolveSide(cmp.Or(position.Commit, r.query.Get("head")))
 	if err := cmp.Or(flagErr, pathErr, baseErr, headErr); err != nil {
 		return nil, err
 	}
@@ -53,11 +58,10 @@ func (r *request) startComparison(position cursor) (*comparison, error) {
 			return nil, err
 		}
 		if !found {
-			return nil, status.Errorf(status.Invalid, "merge_base is set, but base %s and head %s are not commits with a common ancestor", r.store.GetID(c.base), r.store.GetID(c.head))
+			return nil, status.Errorf(status.Invalid, "merge_base is set, but base %s and head %s are not commits with a common ancestor", c.base.id, c.head.id)
 		}
-		c.base = base
+		c.base = r.describeTreeish(base)
 	}
-	c.oldTree, c.newTree = r.getRootNode(c.base).ID, r.getRootNode(c.head).ID
 	return c, nil
 }
 
@@ -76,18 +80,38 @@ func cleanPath(text string) (string, error) {
 // visitChanges visits, in path order, the selected files after afterPath that differ.
 func (c *comparison) visitChanges(afterPath string, visit func(diff.Change) error) error {
 	trees := diff.TreeComparison{OpenTree: c.openTree, AfterPath: afterPath, OnlyPath: c.path, Visit: visit}
-	return trees.CompareTrees("", c.oldTree, c.newTree)
+	return trees.CompareTrees("", c.base.tree, c.head.tree)
 }
 
-func (r *request) resolveBase(name string) (odb.Location, error) {
+func (r *request) describeTreeish(location odb.Location) treeish {
+	side := treeish{id: r.store.GetID(location), tree: r.getRootNode(location).ID}
+	if r.store.GetType(location) == object.TypeCommit {
+		side.commit = &location
+	}
+	return side
+}
+
+// resolveSide is resolveTreeish, but like git it also knows the empty tree if that is not stored.
+func (r *request) resolveSide(name string) (treeish, error) {
+	if emptyTree, err := r.format.ComputeID(object.TypeTree, nil); err != nil || strings.EqualFold(name, emptyTree.String()) {
+		return treeish{id: emptyTree}, err // openTree reads the zero id as empty.
+	}
+	location, err := r.resolveTreeish(name)
+	if err != nil {
+		return treeish{}, err
+	}
+	return r.describeTreeish(location), nil
+}
+
+func (r *request) resolveBase(name string) (treeish, error) {
 	if name != "" {
-		return r.resolveTreeish(name)
+		return r.resolveSide(name)
 	}
 	forkPoint := actor.FindForkPoint(r.view.State, r.view.Refs)
 	if forkPoint == nil {
-		return odb.Location{}, status.Errorf(status.Invalid, "the query parameter base is required, because the repository has no fork point")
+		return treeish{}, status.Errorf(status.Invalid, "the query parameter base is required, because the repository has no fork point")
 	}
-	base, err := r.resolveTreeish(forkPoint.String())
+	base, err := r.resolveSide(forkPoint.String())
 	if status.GetCode(err) == status.NotFound {
 		err = status.Errorf(status.Invalid, "the query parameter base is required, because garbage collection has removed the fork point %s", forkPoint)
 	}
@@ -110,7 +134,7 @@ func (r *request) sendComparison() error {
 			position.MergeBase = r.store.GetID(base).String()
 		}
 	}
-	position.Base, position.Commit = r.store.GetID(c.base).String(), r.store.GetID(c.head).String()
+	position.Base, position.Commit = c.base.id.String(), c.head.id.String()
 	page := api.Comparison{Base: position.Base, Head: position.Commit, MergeBase: api.NullString(position.MergeBase), Files: []api.ChangedFile{}}
 	err = c.visitChanges(string(position.After), func(change diff.Change) error {
 		if len(page.Files) == r.limit || c.readBytes+c.countingWorkBytes >= maxPageReadBytes {
@@ -129,16 +153,10 @@ func (r *request) sendComparison() error {
 }
 
 func (c *comparison) findMergeBase() (base odb.Location, found bool, err error) {
-	if c.store.GetType(c.base) != object.TypeCommit || c.store.GetType(c.head) != object.TypeCommit {
+	if c.base.commit == nil || c.head.commit == nil {
 		return base, false, nil
 	}
-	bases, err := c.walker.FindMergeBases([]odb.Location{c.base}, []odb.Location{c.head})
-	if len(bases) == 0 {
-		return base, false, err
-	}
-	// Of several, `git merge-base` prints the newest.
-	newest := slices.MaxFunc(bases, func(a, b odb.Location) int { return cmp.Compare(c.store.GetCommit(a).Time, c.store.GetCommit(b).Time) })
-	return newest, true, nil
+	return c.walker.FindNewestMergeBase(*c.base.commit, *c.head.commit)
 }
 
 func (c *comparison) describeChange(change diff.Change) (api.ChangedFile, error) {

@@ -22,7 +22,7 @@ func (r *request) sendTree() error {
 	page := api.Tree{ID: id.String(), Entries: []api.TreeEntry{}}
 	next := cursor{Commit: r.store.GetID(root).String()}
 	if isRecursive {
-		err = (&comparison{request: r, newTree: id}).visitChanges(string(position.After), func(change diff.Change) error { return r.addEntry(&page, change.Path, change.New) })
+		err = (&comparison{request: r, head: treeish{tree: id}}).visitChanges(string(position.After), func(change diff.Change) error { return r.addEntry(&page, change.Path, change.New) })
 	} else {
 		err = r.listChildren(&page, id, position.Skip)
 	}

@@ -6,10 +6,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"net/url"
 
 	"gitfleet/internal/git/diff"
-	"gitfleet/internal/git/odb"
 	"gitfleet/internal/support/budget"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // chargedBuffer holds a response in a shared worker, which must not begin one that it may be unable to finish.
@@ -32,7 +33,7 @@ func (r *request) sendPatch() error {
 	if err := cmp.Or(err, r.account.Charge(streamBytes)); err != nil {
 		return err
 	}
-	r.pinRevisions(map[string]odb.Location{"base": c.base, "head": c.head})
+	r.writer.Header().Set(actorapi.PinnedQueryHeader, url.Values{"base": {c.base.id.String()}, "head": {c.head.id.String()}}.Encode())
 	if !r.account.IsLimited() {
 		return c.writePatch(r)
 	}

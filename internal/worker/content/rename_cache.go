@@ -16,7 +16,7 @@ import (
 // worker's object cache for the following pages.
 func (c *comparison) loadRenames() error {
 	c.renames = map[string]rename{}
-	digest := sha256.Sum256(slices.Concat(c.view.State.ID[:], c.oldTree.Bytes(), c.newTree.Bytes(), []byte(c.path)))
+	digest := sha256.Sum256(slices.Concat(c.view.State.ID[:], c.base.tree.Bytes(), c.head.tree.Bytes(), []byte(c.path)))
 	cache, key := c.store.GetCache(), pack.Key(digest[:])
 	if encoded, found := cache.Get(key, 0); found {
 		c.decodeRenames(encoded)

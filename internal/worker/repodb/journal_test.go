@@ -33,7 +33,7 @@ func TestAppendEffects_servesTheSameVersionsAndEventsAsTables(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	const effectCount, pinnedSeq = 300, 20
 	for seed := range uint64(3) {
-		h, random := newHistory(t, seed, effectCount, 2500, 100), rand.New(rand.NewPCG(seed, 1))
+		h, random := newHistory(t, seed, effectCount, 10_000, 100), rand.New(rand.NewPCG(seed, 1))
 		var appendCount, checkpointCount int
 		for storedSeq := uint64(0); storedSeq < effectCount; {
 			lastSeq := min(effectCount, storedSeq+1+random.Uint64N(8))
