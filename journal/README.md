@@ -233,6 +233,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [`compare` reported another rename than git](bugs/compare-base-name-rename.md)
 - [`compare` reported a rename that git does not](bugs/compare-fifth-source.md)
 - [`compare` ignored the base name in a tie](bugs/compare-rename-tie.md)
+- [`compare` and `diff` answered 404 for the empty tree](bugs/compare-with-empty-tree.md)
 - [Concurrent `init` commands split a cluster](bugs/concurrent-init.md)
 - [A conflicting landing got 504 in a rolling restart](bugs/conflict-in-rolling-restart.md)
 - [A lost compare-and-swap lacked `current_tip`](bugs/conflict-without-current-tip.md)
@@ -383,6 +384,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A tree deeper than 2,048 levels passed on top of an old index](bugs/old-index-depth.md)
 - [Caches of open files used every descriptor](bugs/open-file-caches.md)
 - [Open limits of tokens, idempotency keys and retries](bugs/open-token-and-retry-limits.md)
+- [Merge bases with equal commit times gave other results than git](bugs/order-of-tied-merge-bases.md)
 - [Purging a chain of forks left pins without a fork](bugs/orphaned-pins-of-purged-chain.md)
 - [Mutations of safety rules that no longer tested anything](bugs/outdated-mutations.md)
 - [Overload made a large cluster open connections](bugs/overload-opens-connections.md)
@@ -412,6 +414,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A read grant outlived its repository through a fork](bugs/read-grants-through-forks.md)
 - [A reverted change landed again after 10,000 commits that were not replayed](bugs/reapplied-after-many-commits.md)
 - [`git pull --rebase` landed a reverted change again](bugs/reapplied-commit.md)
+- [A rebased commit restores a reverted replay, and no exact rule can refuse it](bugs/rebased-replay.md)
 - [A REST write that a forced recovery had dropped was recorded as a success](bugs/recorded-dropped-write.md)
 - [A shard that was once recovered blocked its forks whenever it had no leader](bugs/recovered-shard-blocks-forks.md)
 - [A finished recovery was reported as still running](bugs/recovery-misses-new-voter.md)
@@ -441,6 +444,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A replica without its databases counted as a copy](bugs/replica-without-databases.md)
 - [A request outlasted the key of its token](bugs/request-outlasts-rotation.md)
 - [The shipped nginx applied a deletion twice](bugs/resent-deletions.md)
+- [A revert in a restricted fork used its quota, or blocked its writes](bugs/resent-inherited-base.md)
 - [The copy of a landing without a ref event undid a rewind](bugs/resent-landing-without-event.md)
 - [A proxy's copy was applied after a restart of the owner](bugs/resent-push-after-restart.md)
 - [Resent pushes were applied twice](bugs/resent-push-applied-twice.md)
@@ -534,6 +538,8 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A database that could not be opened was not treated as damaged](bugs/unopenable-database.md)
 - [An extent file with a damaged inode was never replaced](bugs/unopenable-extent-file.md)
 - [One unreadable block stopped a whole restore](bugs/unreadable-backup-blocks.md)
+- [A shallow boundary that moved unasked made `git pull` restore a reverted change](bugs/unrequested-shallow-boundary.md)
+- [A node that could not store the cluster version served by the old rules](bugs/unstored-cluster-version.md)
 - [A damaged secret file became a new secret](bugs/unusable-secret-files.md)
 - [A rewind during a cross-repository rebase made a compaction delete a push](bugs/unused-reduced-pack.md)
 - [Two flipped bits passed verification and stopped checkpoints](bugs/unverified-database-bits.md)
