@@ -69,7 +69,7 @@ paths:
       summary: Delete a repository
       parameters:
         - { name: purge, in: query, description: "Delete without a restore window, or end the window of a deleted repository. Needs a namespace token.", schema: { type: boolean } }
-        - { name: if_unwritten, in: query, description: "Delete without a restore window, but answer 409 for a fork or a repository that was written to.", schema: { type: boolean } }
+        - { name: if_unwritten, in: query, description: "Delete without a restore window, but answer 409 for a fork or a repository that has ever had a ref.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/IdempotencyKey" }
       responses:
         "204":

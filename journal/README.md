@@ -317,6 +317,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An import changed or deleted data that it had not created](bugs/import-changed-other-data.md)
 - [An import from a URL failed with `safe.bareRepository=explicit`](bugs/import-explicit-bare.md)
 - [A refresh could not rename the default branch `release` to `release/2`](bugs/import-nested-default-branch.md)
+- [An import lost LFS objects, sent its token elsewhere, or left changes](bugs/import-of-lfs-objects.md)
 - [An import overwrote a repository that took the name meanwhile](bugs/import-overwrote-replacement.md)
 - [A restore pinned only one of two versions with the same sequence number](bugs/import-pins-with-one-seq.md)
 - [A refresh misjudged whether its push had been sent](bugs/import-proxy-503.md)

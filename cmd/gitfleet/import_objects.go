@@ -14,8 +14,8 @@ import (
 )
 
 // checkSourceObjects fails if the history of revisions lacks an object. Unless options.allowsLFSPointers is set,
-// that includes its LFS objects, whose pointers it then returns. revisions includes each of tips.
-func (s *session) checkSourceObjects(directory string, revisions, tips []string, options importOptions) ([]lfs.Pointer, error) {
+// that includes its LFS objects, which it then returns. revisions includes each of tips.
+func (s *session) checkSourceObjects(directory string, revisions, tips []string, options importOptions) (files lfsFiles, _ error) {
 	// With --missing, git does not download the objects that a partial clone lacks.
 	arguments := append([]string{"rev-list", "--objects", "--no-object-names", "--missing=print", fmt.Sprint("--filter=blob:limit=", lfs.MaxPointerBytes+1)}, revisions...)
 	command := s.newGitCommand(directory, nil, arguments...)
@@ -24,31 +24,31 @@ func (s *session) checkSourceObjects(directory string, revisions, tips []string,
 	}
 	output, err := command.Output()
 	if err != nil {
-		return nil, fmt.Errorf("git rev-list: %w", err)
+		return files, fmt.Errorf("git rev-list: %w", err)
 	}
 	ids := strings.TrimSuffix(string(output), "\n")
 	if ids == "" {
-		return nil, nil
+		return files, nil
 	}
 	if _, missing, found := strings.Cut(ids, "?"); found {
 		id, _, _ := strings.Cut(missing, "\n")
-		return nil, fmt.Errorf("the source is a partial clone or is damaged: it lacks %d objects that git push must send, such as %s; import the URL of its origin", strings.Count(ids, "?"), id)
+		return files, fmt.Errorf("the source is a partial clone or is damaged: it lacks %d objects that git push must send, such as %s; import the URL of its origin", strings.Count(ids, "?"), id)
 	}
 	pointers, err := s.findLFSPointers(directory, ids)
 	if err != nil {
-		return nil, err
+		return files, err
 	}
 	if len(pointers) == 0 {
-		return nil, storeCheckedTips(options.checkedTipsPath, tips)
+		return files, storeCheckedTips(options.checkedTipsPath, tips)
 	}
 	if options.allowsLFSPointers {
 		s.printProgress("Not imported: the content of %d Git LFS pointers.", len(pointers))
-		return nil, nil
+		return files, nil
 	}
-	if err := s.fetchLFSObjects(directory, pointers); err != nil {
-		return nil, fmt.Errorf("the source's history contains %d Git LFS pointers: %w; pass --allow-lfs-pointers to import only the pointers", len(pointers), err)
+	if files, err = s.fetchLFSObjects(directory, pointers); err != nil {
+		return files, fmt.Errorf("the source's history contains %d Git LFS pointers: %w; pass --allow-lfs-pointers to import only the pointers", len(pointers), err)
 	}
-	return pointers, nil
+	return files, nil
 }
 
 // storeCheckedTips replaces the file at path, unless path is empty, with the input that makes git rev-list omit the history of tips.

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -10,12 +11,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"gitfleet/api"
 	"gitfleet/client"
 	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
@@ -50,14 +53,40 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 		relay.token = strings.TrimSpace(s.config.Token)
 		arguments = append(arguments, "--push-option="+protocol.AdmitObjectsOption+"="+id)
 	}
-	// Each attempt reads the refs again, so git sends nothing after a push whose response was lost.
-	err := s.client.RetryPush(s.ctx, options.Name, func(remote string) error {
-		s.printProgress("Pushing to %s", remote)
-		if err := s.uploadLFSObjects(source, remote, token, options.repositoryID); err != nil {
-			return err
+	destination := s.newLFSDestination(token, options)
+	defer destination.transport.CloseIdleConnections()
+	missing, err := destination.listMissingObjects(source.lfsFiles.pointers)
+	if err == nil && len(missing) > 0 && relay.isRefresh {
+		err = relay.checkRefresh(source, options.existing, arguments, destination, missing)
+	}
+	if err == nil {
+		err = destination.uploadObjects(source.lfsFiles, missing)
+	}
+	if err == nil {
+		err = relay.retryPush(options.Name, source.directory, arguments)
+	}
+	if err != nil {
+		return err
+	}
+	// A collection may have removed an object before the push pointed to it.
+	if missing, err = destination.listMissingObjects(source.lfsFiles.pointers); err == nil {
+		err = destination.uploadObjects(source.lfsFiles, missing)
+	}
+	if err != nil {
+		return fmt.Errorf("the refs were pushed, but their LFS objects may be incomplete: %w", err)
+	}
+	return nil
+}
+
+// retryPush reads the refs again in each attempt, so git sends nothing after a push whose response was lost.
+func (r pushRelay) retryPush(name, directory string, arguments []string) error {
+	err := r.client.RetryPush(r.ctx, name, func(remote string) error {
+		if r.remote = remote; r.trial == nil {
+			r.printProgress("Pushing to %s", remote)
+		} else {
+			*r.sentUpdates = nil // No attempt can be applied.
 		}
-		relay.remote = remote
-		return relay.runPush(source.directory, arguments)
+		return r.runPush(directory, arguments)
 	})
 	if err != nil {
 		return fmt.Errorf("git push: %w", err)
@@ -65,19 +94,66 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 	return nil
 }
 
-// describeRejection adds to err the first ref in the report of git push that failed for a reason of its own.
-func describeRejection(report string, err error) error {
+// trialPush is an atomic push that cannot be applied, because it also creates both tag and a tag below it. The server finds
+// that conflict in its last check but that of LFS objects, together with those of the other refs.
+type trialPush struct {
+	tag       string
+	packBytes atomic.Int64
+}
+
+// Write counts the pack.
+func (t *trialPush) Write(data []byte) (int, error) {
+	t.packBytes.Add(int64(len(data)))
+	return len(data), nil
+}
+
+// hasPassed reports whether the report of git push has no other fault than that conflict.
+func (t *trialPush) hasPassed(report string) bool {
+	return strings.Contains(report, t.tag+"\t[remote rejected]") && findRejection(report, t) == ""
+}
+
+// checkRefresh fails if existing would refuse the push or the LFS objects missing, which would outlast that refusal.
+func (r pushRelay) checkRefresh(source *importSource, existing *api.Repository, arguments []string, destination lfsDestination, missing []lfs.Pointer) error {
+	if source.objectFormat != existing.ObjectFormat {
+		return fmt.Errorf("an LFS upload would fix its object format at %s, but that of the source is %s: delete the empty repository first", existing.ObjectFormat, source.objectFormat)
+	}
+	emptyTree, err := r.runGit(source.directory, "hash-object", "-t", "tree", "--stdin")
+	if err != nil {
+		return err
+	}
+	r.printProgress("Checking that the push would be accepted")
+	r.trial, r.sentUpdates = &trialPush{tag: protocol.TagPrefix + "gitfleet-trial-" + rand.Text()}, new([]model.RefUpdate)
+	refspec := emptyTree + ":" + r.trial.tag
+	if err := r.retryPush(existing.Name, source.directory, append(slices.Clip(arguments), refspec, refspec+"/below")); err != nil {
+		return err
+	}
+	return destination.checkQuota(missing, r.trial.packBytes.Load())
+}
+
+// findRejection returns the first ref in the report of git push that failed for a reason of its own, or "".
+// It ignores the expected failures of trial, which may be nil. Release 0.5 checks LFS objects before conflicts.
+func findRejection(report string, trial *trialPush) string {
 	for line := range strings.SplitSeq(report, "\n") {
 		rejection, isRejection := strings.CutPrefix(line, "!\t")
 		switch {
 		case !isRejection || strings.Contains(rejection, "(atomic push fail"):
-		case strings.Contains(rejection, "[rejected]"):
-			return fmt.Errorf("%w: %s; --force overwrites the refs that differ from the source", err, rejection)
+		case trial != nil && (strings.Contains(rejection, trial.tag) || strings.Contains(rejection, "("+protocol.MissingLFSObjectReason)):
 		default:
-			return fmt.Errorf("%w: %s", err, rejection)
+			return rejection
 		}
 	}
-	return err
+	return ""
+}
+
+// describeRejection adds the result of findRejection to err.
+func describeRejection(rejection string, err error) error {
+	switch {
+	case rejection == "":
+		return err
+	case strings.Contains(rejection, "[rejected]"):
+		return fmt.Errorf("%w: %s; --force overwrites the refs that differ from the source", err, rejection)
+	}
+	return fmt.Errorf("%w: %s", err, rejection)
 }
 
 // pushRelay connects one git push to a smart HTTP remote.
@@ -91,6 +167,8 @@ type pushRelay struct {
 	// sentUpdates has the commands of the last attempt that may have been applied.
 	sentUpdates *[]model.RefUpdate
 	isRefresh   bool
+	// trial is nil for the real push.
+	trial *trialPush
 }
 
 // runPush gives git the socket as descriptor 3.
@@ -101,9 +179,13 @@ func (r pushRelay) runPush(directory string, arguments []string) error {
 	}
 	socket, gitSocket := os.NewFile(uintptr(descriptors[0]), "relay socket"), os.NewFile(uintptr(descriptors[1]), "git socket")
 	defer socket.Close()
-	var report strings.Builder
+	var report, trialDiagnostics strings.Builder
 	command := r.newGitCommand(directory, []string{"GIT_ALLOW_PROTOCOL=fd"}, arguments...)
 	command.Stdout, command.ExtraFiles = &report, []*os.File{gitSocket}
+	if r.trial != nil {
+		r.trial.packBytes.Store(0)
+		command.Stderr = &trialDiagnostics
+	}
 	err = command.Start()
 	gitSocket.Close()
 	if err != nil {
@@ -112,11 +194,15 @@ func (r pushRelay) runPush(directory string, arguments []string) error {
 	relayErr := r.relayRequests(gitConnection{socket})
 	// Unlike Close, this takes effect during a read of the request body. It fails only if git has exited.
 	_ = unix.Shutdown(descriptors[0], unix.SHUT_RDWR)
-	switch err = command.Wait(); {
+	if err = command.Wait(); relayErr == nil && r.trial != nil && r.trial.hasPassed(report.String()) {
+		return nil
+	}
+	fmt.Fprint(r.diagnostics, trialDiagnostics.String())
+	switch {
 	case relayErr != nil && !errors.Is(relayErr, errGitFailed):
 		return relayErr
 	case relayErr != nil || err != nil:
-		return newFinalError(describeRejection(report.String(), errors.Join(relayErr, err)))
+		return newFinalError(describeRejection(findRejection(report.String(), r.trial), errors.Join(relayErr, err)))
 	}
 	return nil
 }
@@ -229,6 +315,9 @@ func (r pushRelay) readPushBody(git *bufio.Reader) (io.Reader, error) {
 	// The request starts once git has compressed the objects, which can take longer than a proxy's timeout.
 	if _, err := git.Peek(1); err != nil {
 		return nil, fmt.Errorf("read the pack: %w", err)
+	}
+	if r.trial != nil {
+		return io.MultiReader(head, io.TeeReader(git, r.trial)), nil
 	}
 	return io.MultiReader(head, git), nil
 }

@@ -10,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"gitfleet/api"
-	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/protocol"
 )
 
@@ -26,8 +25,8 @@ type importSource struct {
 	refspecs []string
 	// haves lists commits of the destination, whose history the push omits. Git ignores those that directory lacks.
 	haves []string
-	// lfsPointers lists the LFS objects to upload.
-	lfsPointers []lfs.Pointer
+	// lfsFiles lists the LFS objects that the repository needs.
+	lfsFiles lfsFiles
 }
 
 // inspectSource fails if an import of directory would be incomplete.
@@ -83,7 +82,7 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 	if len(skippedNames) > 0 {
 		s.printProgress("Not imported: %d refs that are not branches, tags or notes, such as %s.", len(skippedNames), skippedNames[0])
 	}
-	lfsPointers, err := s.checkSourceObjects(directory, revisions, slices.Collect(maps.Values(refs)), options)
+	files, err := s.checkSourceObjects(directory, revisions, slices.Collect(maps.Values(refs)), options)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +91,7 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 			return nil, err
 		}
 	}
-	return &importSource{directory: directory, objectFormat: fields[0], defaultBranch: branch, refs: refs, refspecs: refspecs, lfsPointers: lfsPointers}, nil
+	return &importSource{directory: directory, objectFormat: fields[0], defaultBranch: branch, refs: refs, refspecs: refspecs, lfsFiles: files}, nil
 }
 
 // excludeMisleadingRefs removes from refs the names that the server would refuse to create, and returns

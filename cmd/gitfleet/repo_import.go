@@ -111,7 +111,7 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 	// The name has been public since its creation, so a ref may be another client's acknowledged push.
 	deleteErr := owner.DeleteUnwrittenRepository(uninterrupted, created.Name)
 	if client.GetCode(deleteErr) == client.CodeConflict {
-		return nil, fmt.Errorf("%w\nrepository %s was kept, because it has refs: run the command again, or delete it", err, created.Name)
+		return nil, fmt.Errorf("%w\nrepository %s was kept, because it has been written to: run the command again, or delete it", err, created.Name)
 	} else if client.GetCode(deleteErr) == client.CodeNotFound {
 		return nil, fmt.Errorf("%w\n%w", err, newRepositoryDeletedError(created.Name))
 	} else if deleteErr != nil {

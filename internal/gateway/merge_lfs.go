@@ -6,10 +6,13 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"gitfleet/internal/git/lfs"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -17,8 +20,12 @@ import (
 // A merge from another repository copies the LFS objects that its branch gains, as git-lfs does before a push. The
 // copies precede the merge and would outlast its refusal, so nothing is written until a dry run has passed every check.
 
-// maxCopiedLFSObjects bounds the objects that one merge copies.
-const maxCopiedLFSObjects = 10_000
+const (
+	// maxCopiedLFSObjects bounds the objects that one merge copies.
+	maxCopiedLFSObjects = 10_000
+	// maxConcurrentLFSCopies is the number of small objects that are copied at once, and so can share a log entry.
+	maxConcurrentLFSCopies = 8
+)
 
 // lfsTransfer divides the objects of the source that a branch gains into those that the target has and lacks.
 type lfsTransfer struct{ stored, missing []lfs.Pointer }
@@ -130,8 +137,28 @@ func (s *Server) runLFSTransfer(c *call, record *model.Repository, source mergeS
 			}
 		}
 	}
+	c.Target.ID = record.State.ID
+	smallCopies, smallContext := errgroup.WithContext(c.ctx)
+	smallCopies.SetLimit(maxConcurrentLFSCopies)
+	var largeObjects []lfs.Pointer
 	for _, pointer := range transfer.missing {
-		if err := s.copyLFSObject(c, record, source, pointer); err != nil {
+		if pointer.Size > model.MaxInlinePackBytes {
+			largeObjects = append(largeObjects, pointer)
+		} else if smallContext.Err() == nil {
+			smallCopies.Go(func() (err error) {
+				defer panics.Recover(&err, status.Internal)
+				return s.copyLFSObject(c, source, pointer, func(content io.Reader) error { return c.CopySmallLFSObject(c.ctx, source.format, pointer, content) })
+			})
+		}
+	}
+	if err := cmp.Or(smallCopies.Wait(), c.ctx.Err()); err != nil {
+		return err
+	}
+	for _, pointer := range largeObjects {
+		upload := func(content io.Reader) error {
+			return c.UploadLFSObject(c.ctx, record, source.format, pointer, content, true)
+		}
+		if err := s.copyLFSObject(c, source, pointer, upload); err != nil {
 			return err
 		}
 	}
@@ -146,7 +173,7 @@ func markRefsUnchanged(err error) error {
 	return err
 }
 
-func (s *Server) copyLFSObject(c *call, record *model.Repository, source mergeSource, pointer lfs.Pointer) error {
+func (s *Server) copyLFSObject(c *call, source mergeSource, pointer lfs.Pointer, upload func(io.Reader) error) error {
 	content, err := s.findLFSContent(c, source.target, pointer.OID)
 	if err != nil {
 		return err
@@ -158,7 +185,7 @@ func (s *Server) copyLFSObject(c *call, record *model.Repository, source mergeSo
 		writer.CloseWithError(err)
 		sent <- err
 	}()
-	err = c.UploadLFSObject(c.ctx, record, source.format, pointer, reader, true)
+	err = upload(reader)
 	reader.Close()
 	if sendErr := <-sent; status.GetCode(err) == status.Invalid && sendErr != nil {
 		return newInterruptedError(sendErr)

@@ -9,6 +9,7 @@
 - **Fix:** A plan only reads, in pages. Its size decides on sharing and on the limit. The dry run passes every check with the copies assumed, and returns the bytes that it
   would store. A copy does not turn on the setting; the first write that points to it does, unless that also adds a dangling pointer.
 - **Cost:** A merge whose objects the target has all is now a dry run first too, so it sends its Git objects twice. Not measured.
+- **Speed:** 10,000 small objects, copied one by one, exceeded a client's timeout of 60 s on a busy machine. Eight are now copied at once.
 - **Open:** If the branch or the quota changes during the copies, they stay until a collection or a prune. Hiding them until the merge commits needs staged LFS objects, a new stored form.
 - **Tests:** `TestLFS_mergeThatALateCheckRefusesChangesNothing`, `TestLFS_mergeFromTheParentSharesALargeObject`, `TestMerge_limitCountsOnlyTheMissingLFSObjects`, and the expected failure
   `TestKnownIssue_mergeThatLosesARaceLeavesItsLFSObjects`.

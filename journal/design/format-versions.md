@@ -79,6 +79,7 @@ The constants of `shard/catalog` list every table with its key and its value. A 
 | | Key `AD` of a state or a pin marks the default branch (1) and the object format (2) as not yet chosen. Keys `DB` and `OF` of a change then set them | 5 |
 | | Key `LF` of a state, an update, a pin and a commit is `require_lfs_objects`: 1 is on and 2 is off. In a change, it turns an unset one on | 5 |
 | LFS | Flag 4 of a pack index says that blob records may have a tag: 1 or 2 for an uncompressed [part of an LFS object](../../journal/design/lfs.md), and otherwise the end of a protection | 5 |
+| | A command with key `uw` also deletes a repository whose effects have no ref event, such as LFS uploads. A prune keeps a running protection without its object | 6 |
 | Time | Key `te` of a command is the distance from its time down to the lower bound of the cluster's time | 5 |
 | Tokens | Table `k` lists the tokens that a repository token obtained. A namespace token's family id, which is its id with the last byte inverted, is revoked like a token. A row of table `t` is 1 if the revocation kept the derived tokens | 3 |
 | | Table `k` also lists the `push_repos` of a repository token, under its family id. Table `C` counts the forks of a token with `max_forks`, and `H` marks each fork as counted or refunded. Key `FC` of a pending fork has its limits, and `MF` gives its token the default limit | 5 |

@@ -69,10 +69,26 @@ func (c *Call) UploadLFSObject(ctx context.Context, repository *model.Repository
 	} else {
 		result, err = c.pushLoggedLFSPack(ctx, request, packReader, packBytes)
 	}
+	return cmp.Or(verifier.err, convertLFSResult(result, err))
+}
+
+// CopySmallLFSObject is UploadLFSObject of a copy of at most model.MaxInlinePackBytes. It does not use
+// c.Reservation, so a few can run at once. The owner checks the quota.
+func (c *Call) CopySmallLFSObject(ctx context.Context, format object.Format, pointer lfs.Pointer, content io.Reader) (err error) {
+	request := shardapi.PushRequest{Target: c.Target, LFS: &lfs.Write{Pointers: []lfs.Pointer{pointer}, HasContent: true, Format: format, IsCopy: true}}
+	packReader, packBytes := request.LFS.NewPackReader(&lfsVerifier{source: content, pointer: pointer, digest: sha256.New()})
+	request.Pack = make([]byte, packBytes)
+	if _, err := io.ReadFull(packReader, request.Pack); err != nil {
+		return err
+	}
+	return convertLFSResult(c.Backend.Push(ctx, &request))
+}
+
+func convertLFSResult(result *model.PushResult, err error) error {
 	if err == nil && result.UnpackError != "" {
 		return status.Errorf(status.Unavailable, "%s", result.UnpackError)
 	}
-	return cmp.Or(verifier.err, err)
+	return err
 }
 
 func (c *Call) pushLoggedLFSPack(ctx context.Context, request shardapi.PushRequest, packReader io.Reader, packBytes int64) (_ *model.PushResult, err error) {

@@ -146,7 +146,7 @@ func (c *Catalog) deleteRepository(command *Command) Outcome {
 			"repository %q has read_only or deny_force_push set: deleting it requires a namespace write token or the admin token", repository.Name)}
 	}
 	if command.RequiresUnwritten {
-		if err := CheckUnwritten(repository); err != nil {
+		if err := CheckUnwritten(repository, command.Version); err != nil {
 			return Outcome{Err: err}
 		}
 	}
@@ -157,9 +157,11 @@ func (c *Catalog) deleteRepository(command *Command) Outcome {
 	return c.recordResult(command, nil)
 }
 
-// CheckUnwritten fails unless repository has never had a ref.
-func CheckUnwritten(repository *model.Repository) error {
-	if repository.State.Seq > 0 || !repository.ParentID.IsZero() {
+// CheckUnwritten fails unless repository has never had a ref. Before cluster version 6, any effect counts, also an LFS upload.
+func CheckUnwritten(repository *model.Repository, version model.ClusterVersion) error {
+	// A restore writes refs without events.
+	hasOnlyEventlessEffects := version >= model.ClusterVersion6 && repository.Origin == nil && repository.EventlessCount == repository.State.Seq
+	if repository.State.Seq > 0 && !hasOnlyEventlessEffects || !repository.ParentID.IsZero() {
 		return status.Errorf(status.Conflict, "repository %q is a fork or has been written to, so if_unwritten keeps it", repository.Name)
 	}
 	return nil

@@ -68,11 +68,12 @@ func (p *push) decideTargets(ctx context.Context, work *pendingPack) (model.Push
 	if err != nil {
 		return model.PushResult{}, err
 	}
-	if err := cmp.Or(p.chargeChanges(), p.checkLFSPointers(ctx)); err != nil {
+	if err := p.chargeChanges(); err != nil {
 		return model.PushResult{}, err
 	}
-	switch p.checkCreations(changes); {
-	case p.isRejected():
+	p.checkCreations(changes)
+	switch err = p.checkLFSPointers(ctx); {
+	case err != nil || p.isRejected():
 	case p.isDryRun():
 		err = p.measureChanges(ctx, changes, work)
 	default:

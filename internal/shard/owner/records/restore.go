@@ -35,7 +35,7 @@ func (l Leader) DeleteRepository(ctx context.Context, call *shardapi.ChangeCall)
 			return nil, catalog.NewProtectedError(repository.Name)
 		}
 		if call.RequiresUnwritten {
-			if err := catalog.CheckUnwritten(repository); err != nil {
+			if err := catalog.CheckUnwritten(repository, l.Config.Directory.GetClusterVersion()); err != nil {
 				return nil, err
 			}
 		}
