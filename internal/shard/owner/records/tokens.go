@@ -7,6 +7,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/owner/kernel"
+	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
@@ -53,6 +54,10 @@ func (l Leader) revokeToken(ctx context.Context, call *shardapi.RevokeCall) (*ac
 func (l Leader) storeRevocation(ctx context.Context, call *shardapi.RevokeCall) error {
 	if isStored, err := checkRevocation(&l.Leader, call); isStored {
 		return l.ViewConfirmedCatalog(ctx, func(*catalog.Catalog) error { return err })
+	}
+	// A revoked token gets no further row, so the list of its derived tokens has to be complete first.
+	if recovery, _ := replica.QueryCatalog(l.Replica, (*catalog.Catalog).GetPinRebuild); call.Token.Shard() == l.ShardID && recovery.MayLackPins() {
+		return status.Errorf(status.Unavailable, "shard %d is restoring the lists of derived tokens after a forced recovery", l.ShardID)
 	}
 	if call.Token.Shard() == model.SystemShard {
 		release, err := l.AcquireBroadcastSlot(ctx)

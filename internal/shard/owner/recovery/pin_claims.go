@@ -10,8 +10,8 @@ import (
 	"gitfleet/internal/shard/replica"
 )
 
-// ClaimPins restores the pins of one page of this shard's forks. A fork whose parent's record was
-// lost has also lost the chain of pins to its older ancestors, so it pins those itself.
+// ClaimPins sends every row again that the records of one page of this shard's forks imply in a recovered shard. A fork
+// whose parent's record was lost has also lost the chain of pins to its older ancestors, so it pins those itself.
 func (l Leader) ClaimPins(ctx context.Context, call *ClaimPinsCall) (*claimPinsResponse, error) {
 	var forks []*model.Repository
 	var claims []catalog.PinClaim
@@ -33,15 +33,27 @@ func (l Leader) ClaimPins(ctx context.Context, call *ClaimPinsCall) (*claimPinsR
 	if err != nil {
 		return nil, err
 	}
+	isOrphan := map[model.RepoID]bool{}
+	for _, fork := range forks { // A fork freezes its lineage before it releases its parent.
+		isOrphan[fork.State.ID] = withoutAncestors[fork.ParentID] && call.includesRecovered(fork.ParentID.Shard()) && !fork.IsLineageFrozen && fork.Origin == nil
+	}
 	claims, err = replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) (direct []catalog.PinClaim) {
 		for _, fork := range forks {
+			var ancestorClaims []catalog.PinClaim
 			if withoutAncestors[fork.ParentID] || fork.IsLineageFrozen || fork.Origin != nil {
-				direct = append(direct, c.ListAncestorClaims(fork)...)
+				ancestorClaims = c.ListAncestorClaims(fork)
 			}
+			direct = append(direct, appendSourceClaims(ancestorClaims, fork, call)...)
 		}
 		return direct
 	})
-	for page := range slices.Chunk(claims, fork.ClaimPageSize) {
+	records := slices.Clone(claims)
+	for _, fork := range forks {
+		if isOrphan[fork.State.ID] { // Its parent may have copied from any ancestor, whose prunes then have to count it.
+			records = append(records, catalog.PinClaim{Key: catalog.PinKey{Parent: catalog.GetUnknownAncestorID(l.ShardID), Fork: fork.State.ID}})
+		}
+	}
+	for page := range slices.Chunk(records, fork.ClaimPageSize) {
 		if err == nil {
 			_, err = l.Propose(&catalog.Command{RecordPins: page})
 		}
@@ -49,14 +61,35 @@ func (l Leader) ClaimPins(ctx context.Context, call *ClaimPinsCall) (*claimPinsR
 	if err == nil {
 		_, err = l.service.fork.Bind(l.Leader).SendClaims(ctx, claims)
 	}
+	for _, fork := range forks {
+		if err == nil && fork.IsLineageFrozen { // Its record still lists the ancestors that it has released.
+			_, err = l.Propose(&catalog.Command{ReviewLineage: &fork.State.ID})
+		}
+	}
+	if err == nil {
+		err = l.resendTokenIssuances(ctx, call, forks, isOrphan)
+	}
 	return &response, err
 }
 
-// listAffectedForks returns the unreleased forks of one page that are in the recovered shard or
-// have an ancestor there. The page ends before a pending fork of a parent in that shard: its pin
+// appendSourceClaims appends a claim for each recovered repository that record pins and that claims lacks. The fork has
+// only copies of its objects, and no record has the version, so it claims the empty version 0. That makes prunes count it.
+func appendSourceClaims(claims []catalog.PinClaim, record *model.Repository, call *ClaimPinsCall) []catalog.PinClaim {
+	for _, source := range record.PinnedAncestors {
+		isClaimed := slices.ContainsFunc(claims, func(claim catalog.PinClaim) bool { return claim.Key.Parent == source })
+		if !isClaimed && source != record.ParentID && call.includesRecovered(source.Shard()) && !catalog.IsUnknownAncestorID(source) {
+			claims = append(claims, catalog.PinClaim{Key: catalog.PinKey{Parent: source, Fork: record.State.ID}, IsDirect: true})
+		}
+	}
+	return claims
+}
+
+// listAffectedForks returns the unreleased forks of one page that are in the recovered shard, or whose record
+// names a repository or a token there. The page ends before a pending fork of a parent in that shard: its pin
 // may be lost, but its version is not recorded yet.
 func listAffectedForks(c *catalog.Catalog, call *ClaimPinsCall) (forks []*model.Repository, page claimPinsResponse) {
-	isInRecoveredShard := func(layerID model.LayerID) bool { return call.includesRecovered(layerID.Repo.Shard()) }
+	isRecovered := func(id model.RepoID) bool { return call.includesRecovered(id.Shard()) }
+	isLayerRecovered := func(layerID model.LayerID) bool { return isRecovered(layerID.Repo) }
 	page.Last = call.After
 	recordCount := 0
 	for repository := range c.ListByID(call.After) {
@@ -68,7 +101,8 @@ func listAffectedForks(c *catalog.Catalog, call *ClaimPinsCall) (forks []*model.
 		if repository.ParentID.IsZero() || isPending || catalog.IsReleased(repository) {
 			continue
 		}
-		if hasRecoveredParent || call.includesRecovered(call.Shard) || slices.ContainsFunc(repository.State.Lineage.ListLayerIDs(), isInRecoveredShard) {
+		if call.includesRecovered(call.Shard) || call.includesRecovered(repository.CreatedBy.Shard()) ||
+			slices.ContainsFunc(fork.ListPinnedRepos(repository), isRecovered) || slices.ContainsFunc(repository.State.Lineage.ListLayerIDs(), isLayerRecovered) {
 			forks = append(forks, repository)
 		}
 	}

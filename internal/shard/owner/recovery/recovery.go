@@ -50,7 +50,9 @@ func (s *Service) startPinRebuild(shard *kernel.Shard) {
 				return struct{}{}, l.Router.CallEachShard(l.Context, l.awaitPinClaims)
 			})
 		case catalog.ReleasingPins:
-			err = l.reconcileAllPins()
+			if err = l.revokeOrphanedTokens(); err == nil {
+				err = l.reconcileAllPins()
+			}
 		case catalog.Recovered:
 			return l.service.extents.Bind(l.Leader).SearchLostExtents()
 		}

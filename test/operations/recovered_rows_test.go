@@ -1,0 +1,92 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+	"gitfleet/test/testcluster"
+)
+
+func (d *dataLoss) forkWithToken(parent api.Repository, prefix string, shard model.ShardID) api.Repository {
+	return d.gateway.WithToken(parent.Token).ForkRepository(parent.Name, findName(prefix, shard, lossShardCount))
+}
+
+func (d *dataLoss) getTokenStatus(repository api.Repository) int {
+	return d.gateway.WithToken(repository.Token).Send(http.MethodGet, "/v1/repos/"+repository.Name, nil).StatusCode
+}
+
+func (d *dataLoss) waitForRebuiltRows() {
+	d.waitForLogLine(fmt.Sprintf(`restored pins.* shard=%d\b`, d.rolledBackShard))
+}
+
+func TestForceRecover_keepsDerivedTokensRevocable(t *testing.T) {
+	d := startDataLoss(t)
+	issuer := d.gateway.CreateRepository(findName("issuer", d.rolledBackShard, lossShardCount))
+	d.pushCommit(issuer.Name, 100)
+	var derived, grandchild, orphan, orphanChild api.Repository
+	d.dropWrites(func() {
+		derived = d.forkWithToken(issuer, "derived", d.intactShard)
+		grandchild = d.forkWithToken(derived, "grandchild", d.intactShard)
+		orphan = d.forkWithToken(d.forkWithToken(issuer, "dropped", d.rolledBackShard), "orphan", d.intactShard)
+		orphanChild = d.forkWithToken(orphan, "child", d.intactShard)
+	})
+	d.recoverAllShards()
+	require.Equal(t, http.StatusOK, d.getTokenStatus(derived))
+	testcluster.WaitUntil(t, func() error { return d.gateway.TryCall(http.MethodDelete, "/v1/tokens/"+issuer.ID, nil, nil) })
+	for _, repository := range []api.Repository{issuer, derived, grandchild} {
+		require.Equal(t, http.StatusUnauthorized, d.getTokenStatus(repository), repository.Name)
+	}
+	d.waitForRebuiltRows()
+	for _, repository := range []api.Repository{orphan, orphanChild} {
+		require.Equal(t, http.StatusUnauthorized, d.getTokenStatus(repository), repository.Name)
+	}
+}
+
+// pruneLastCommit removes tip from name, and returns retaining_forks.
+func (d *dataLoss) pruneLastCommit(name, tip, previous string) int {
+	d.gateway.Call(http.MethodPut, "/v1/repos/"+name+"/refs/heads/main", map[string]string{"target": previous, "expected_id": tip}, nil)
+	var result api.GarbageCollection
+	d.gateway.Call(http.MethodPost, "/v1/repos/"+name+"/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, &result)
+	require.Positive(d.t, result.RemovedObjects)
+	return result.RetainingForks
+}
+
+func TestForceRecover_keepsCountingAForkWithCopiedObjects(t *testing.T) {
+	d := startDataLoss(t)
+	// The fork can release its parent only while all three replicas of its shard are running.
+	var otherShard model.ShardID
+	for shard := model.ShardID(2); otherShard == 0; shard++ {
+		require.LessOrEqual(t, int(shard), lossShardCount)
+		if !slices.Contains(d.gateway.GetPlacement(d.createRepository("other", shard)).Replicas, d.survivor.ID) {
+			otherShard = shard
+		}
+	}
+	baseline := d.createRepository("baseline", d.rolledBackShard)
+	parent := d.forkRepository(baseline, "parent", otherShard)
+	firstCommit, secretCommit := d.pushCommit(baseline, 100), d.commitFiles(baseline, 1, 100)
+	d.gateway.Call(http.MethodPost, "/v1/repos/"+parent+"/merges", map[string]string{"source_repo": baseline, "source_ref": "main", "strategy": "fast_forward", "branch": "main"}, nil)
+	d.commitFiles(parent, 1, 900_000)
+	fork := findName("fork", otherShard, lossShardCount)
+	d.gateway.Call(http.MethodPost, "/v1/repos/"+parent+"/forks", api.ForkRequest{Name: fork, Commit: secretCommit}, nil)
+	d.dropWrites(func() {
+		d.gateway.DeleteRepository(parent)
+		d.gateway.Call(http.MethodPost, "/v1/repos/"+fork+"/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, nil)
+		testcluster.WaitUntil(t, func() error {
+			var namespace api.NamespaceUsage
+			if d.gateway.Call(http.MethodGet, "/v1/namespaces/data", nil, &namespace); namespace.DeletedAncestors.RepoCount > 0 {
+				return fmt.Errorf("%s is not released", parent)
+			}
+			return nil
+		})
+	})
+	d.recoverAllShards()
+	d.waitForRebuiltRows()
+	d.verifyClone(fork, secretCommit)
+	require.Equal(t, 1, d.pruneLastCommit(baseline, secretCommit, firstCommit))
+}
