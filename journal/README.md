@@ -490,6 +490,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A running collection outlasted the revocation of its token](bugs/revocation-during-collection.md)
 - [A partial revocation had two audit records](bugs/revocation-with-two-audit-records.md)
 - [A new landing gets an unknown outcome if its branch is rewound during the push](bugs/rewound-landing-outcome.md)
+- [A recovery did not restore token issuances or the pins of copied objects](bugs/rows-lost-in-recovery.md)
 - [A salvage trusted versions that no record described](bugs/salvage-inferred-versions.md)
 - [`search` could not find a carriage return](bugs/search-carriage-return.md)
 - [A search refused text that is not UTF-8](bugs/search-for-invalid-utf8.md)
