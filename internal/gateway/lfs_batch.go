@@ -162,5 +162,6 @@ func (s *Server) getLFSUploadTarget(c *call) (*model.Repository, error) {
 	if c.Claims.PushRefs != nil && len(c.Claims.PushRefs) == 0 {
 		return nil, status.Errorf(status.Forbidden, "the token may not upload LFS objects: its push_refs allow no ref")
 	}
+	c.Target.TokenRepo = c.Claims.NewTargetFor(auth.Push, c.Subject).TokenRepo // A batch was authorized as a read.
 	return s.backend.Get(c.ctx, c.Target.AsAuxiliary())
 }

@@ -86,7 +86,7 @@ func parseMergeOptions(state *model.RepoState, input *api.MergeRequest) (options
 
 func (s *Server) resolveMergeSource(c *call, record *model.Repository, input *api.MergeRequest) (source mergeSource, err error) {
 	name, sourceRecord := cmp.Or(input.SourceRepo, c.Subject), record
-	source.target = c.Claims.NewTarget(name)
+	source.target = c.Claims.NewTargetFor(auth.Read, name)
 	if name != c.Subject {
 		if err := cmp.Or(markInvalid(api.ValidateName(name)), c.Claims.Authorize(auth.Read, name)); err != nil {
 			return source, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
@@ -114,7 +115,7 @@ func (s *namespaceStream) describeRefUpdate(ctx context.Context, stored *model.F
 
 // completeLargeEvent reads the updates of event from its repository's own feed, if that still has them.
 func (s *Server) completeLargeEvent(ctx context.Context, c *call, stored *model.FeedEvent, event *model.RefEvent) error {
-	target := c.Claims.NewTarget(stored.Name)
+	target := c.Claims.NewTargetFor(auth.Read, stored.Name)
 	target.ID = stored.Repo
 	response, err := s.backend.ReadEvents(ctx, shardapi.EventsCall{Target: target, AfterSeq: event.Seq - 1, SkipsWait: true})
 	if code := status.GetCode(err); code == status.NotFound || code == status.Invalid {

@@ -101,7 +101,11 @@ func (s *Server) resolveGrants(c *call, options tokenOptions) ([]model.RepoID, e
 	var group errgroup.Group
 	for index, name := range names {
 		group.Go(func() error {
-			record, err := s.backend.Get(c.ctx, c.Claims.NewTarget(name))
+			permission := auth.Push
+			if index < len(options.readRepos) {
+				permission = auth.Read
+			}
+			record, err := s.backend.Get(c.ctx, c.Claims.NewTargetFor(permission, name))
 			switch {
 			case err == nil:
 				ids[index] = record.State.ID

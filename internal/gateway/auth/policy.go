@@ -195,6 +195,16 @@ func (c *Claims) AuthorizeForkName(name string) error {
 	return nil
 }
 
+// NewTargetFor is NewTarget for an operation that needs no more than permission. ReadNamespaces covers
+// every repository of its namespaces, also one that has replaced the repository of a push grant.
+func (c *Claims) NewTargetFor(permission Permission, name string) shardapi.Target {
+	target := c.NewTarget(name)
+	if permission.traits&allowsReadNamespaces != 0 && c.readsNamespace(name) {
+		target.TokenRepo = c.Repo
+	}
+	return target
+}
+
 // NewTarget returns the target for the repository name, with the claims that its owner checks.
 func (c *Claims) NewTarget(name string) shardapi.Target {
 	target := shardapi.Target{Name: name, TokenID: c.ID, TokenFamily: c.Family, TokenRepo: c.Repo, TokenLabel: c.Label, TokenExpiresAt: c.ExpiresAt}

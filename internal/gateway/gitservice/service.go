@@ -97,7 +97,7 @@ func (c *Call) authorizeSubject() (err error) {
 	case auth.NamespaceScope:
 		err = api.ValidateNamespace(c.Subject)
 	default:
-		c.Target = c.Claims.NewTarget(c.Subject)
+		c.Target = c.Claims.NewTargetFor(c.Permission, c.Subject)
 		c.Target.IsAuxiliary = c.Class.isAuxiliary
 		c.Target.ID, err = shardapi.ParseExpectedID(c.ExpectedID)
 		err = cmp.Or(api.ValidateName(c.Subject), err)
