@@ -40,7 +40,7 @@ type FeedEvent struct {
 	Name string `msg:"n"`
 	// Time is that of the log entry, in Unix milliseconds.
 	Time int64 `msg:"t"`
-	// Data is an encoded RefEvent. That of a large push has no updates; the repository's own feed has them.
+	// Data is an encoded RefEvent. Before cluster version 6, that of a large push has no updates; the repository's own feed has them.
 	Data []byte `msg:"d"`
 	// Epoch is that of the repository's shard, and EventlessCount that of the Repository before the push.
 	// Both are set from cluster version 4.
@@ -49,6 +49,9 @@ type FeedEvent struct {
 	// Type and Labels are set from cluster version 5. Only a RefUpdateEvent has Data.
 	Type   FeedEventType `msg:"y,omitempty"`
 	Labels Labels        `msg:"l,omitempty"`
+	// From cluster version 6, the updates of a very large push are divided among events with the same RefEvent.Seq.
+	PartIndex     uint32 `msg:"p,omitempty"`
+	LastPartIndex uint32 `msg:"q,omitempty"`
 }
 
 // FeedEventType is the kind of change that a FeedEvent reports.

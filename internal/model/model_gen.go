@@ -1790,8 +1790,8 @@ func (z FeedCursor) Msgsize() (s int) {
 func (z *FeedEvent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Epoch == 0 {
 		zb0001Len--
@@ -1808,6 +1808,14 @@ func (z *FeedEvent) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Labels == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.PartIndex == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.LastPartIndex == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1848,6 +1856,16 @@ func (z *FeedEvent) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0002 := range z.Labels {
 				o = msgp.AppendString(o, z.Labels[za0002])
 			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendUint32(o, z.PartIndex)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "q"
+			o = append(o, 0xa1, 0x71)
+			o = msgp.AppendUint32(o, z.LastPartIndex)
 		}
 	}
 	return
@@ -1940,6 +1958,18 @@ func (z *FeedEvent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "p":
+			z.PartIndex, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PartIndex")
+				return
+			}
+		case "q":
+			z.LastPartIndex, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastPartIndex")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1958,6 +1988,7 @@ func (z *FeedEvent) Msgsize() (s int) {
 	for za0002 := range z.Labels {
 		s += msgp.StringPrefixSize + len(z.Labels[za0002])
 	}
+	s += 2 + msgp.Uint32Size + 2 + msgp.Uint32Size
 	return
 }
 

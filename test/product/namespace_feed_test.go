@@ -132,7 +132,7 @@ func TestFeedsNamePusherAndForcedUpdates(t *testing.T) {
 	readShared = pullEvents(t, f.admin.WatchNamespace(t.Context(), "team", cursor))
 	require.Len(t, readShared().Updates, 3)
 	require.Len(t, readShared().Updates, 3)
-	require.True(t, readShared().Truncated)
+	require.Len(t, readShared().Updates, 300)
 	for _, path := range []string{"other/events?cursor=" + cursor, "team/events?cursor=" + cursor + "000", "team/events?cursor=7"} {
 		f.requireStatus(400, f.AdminToken, "GET", "/v1/namespaces/"+path, nil)
 	}

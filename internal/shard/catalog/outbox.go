@@ -48,7 +48,7 @@ func (c *Catalog) addRefEvent(repository *model.Repository, command *Command) {
 		}
 		return
 	}
-	event := model.FeedEvent{Repo: repository.State.ID, Name: repository.Name, Time: command.Time, Data: command.Commit.Event}
+	event := model.FeedEvent{Repo: repository.State.ID, Name: repository.Name, Time: command.Time}
 	if command.Version >= model.ClusterVersion4 {
 		event.Epoch, event.EventlessCount = c.recovery.Epoch, repository.EventlessCount
 	}
@@ -56,7 +56,11 @@ func (c *Catalog) addRefEvent(repository *model.Repository, command *Command) {
 		event.Labels = repository.Labels
 	}
 	repository.EventlessCount = 0
-	c.addToOutbox(event)
+	parts := listEventParts(command)
+	for index, data := range parts {
+		event.Data, event.PartIndex, event.LastPartIndex = data, uint32(index), uint32(len(parts)-1)
+		c.addToOutbox(event)
+	}
 }
 
 // addToOutbox gives event the index of its log entry, or the next free one if an entry had several events.

@@ -11,7 +11,7 @@ import (
 	"gitfleet/internal/worker/layer"
 )
 
-// An event with more updates or bytes enters the namespace's feed without its updates.
+// An event with more updates or bytes is logged without its updates, which the catalog takes from the effect.
 const (
 	maxFeedEventUpdates = 256
 	maxFeedEventBytes   = 64 << 10

@@ -25,6 +25,9 @@ type EventCollector struct {
 	Search    shardapi.EventSearch
 	Events    []model.RefEvent
 	byteCount int
+	// partial has the first partCount parts of the next event.
+	partial   model.RefEvent
+	partCount uint32
 }
 
 func (e *EventCollector) isFull() bool { return e.byteCount >= feedBatchBytes }
@@ -39,9 +42,15 @@ func (e *EventCollector) VisitEvent(stored *model.FeedEvent) error {
 	}
 	isNext := event.Seq > e.Search.AfterSeq && event.Seq <= e.Search.AfterSeq+stored.EventlessCount+1
 	isDropped := stored.Epoch != e.Search.Epochs.FindEpoch(event.Seq)
-	if isNext && !isDropped {
-		e.Events, e.Search.AfterSeq = append(e.Events, event), event.Seq
-		e.byteCount += len(stored.Data)
+	if !isNext || isDropped || stored.PartIndex != 0 && stored.PartIndex != e.partCount {
+		return nil
+	}
+	if stored.PartIndex != 0 {
+		event.Updates, event.Attributions = append(e.partial.Updates, event.Updates...), append(e.partial.Attributions, event.Attributions...)
+	}
+	if e.partial, e.partCount = event, stored.PartIndex+1; stored.PartIndex == stored.LastPartIndex {
+		e.Events, e.Search.AfterSeq, e.partCount = append(e.Events, event), event.Seq, 0
+		e.byteCount += event.Msgsize()
 	}
 	return nil
 }
