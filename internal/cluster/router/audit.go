@@ -46,6 +46,12 @@ func mergeAuditPages(call *shardapi.ReadAuditCall, parts []shardapi.AuditPage) (
 func (r *Router) ReadAuditLog(ctx context.Context, call shardapi.ReadAuditCall) (shardapi.AuditPage, error) {
 	shards := listDataShards(r.directory)
 	return readSealedAuditPage(call, func(call *shardapi.ReadAuditCall) (shardapi.AuditPage, error) {
+		if call.Until.Sequence != 0 && r.directory.GetClusterVersion() >= model.ClusterVersion6 {
+			if _, err := Call(ctx, r, shardapi.PublishAuditSeal, &shardapi.AuditSeal{Sequence: call.Until.Sequence}); err != nil {
+				return shardapi.AuditPage{}, err
+			}
+			call.IsPublished = true
+		}
 		return auditBroadcast.callShards(ctx, r, shards, call)
 	})
 }

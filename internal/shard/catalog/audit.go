@@ -25,7 +25,11 @@ func makeAuditPrefix(namespace string) string { return auditTable + namespace + 
 // applyWithAudit is applyOnce, and stores command.Audit if the command made the change that it describes.
 func (c *Catalog) applyWithAudit(command *Command) Outcome {
 	c.raiseNumber(auditSealKey, command.SealAudit)
-	c.raiseNumber(auditReservationKey, command.ReserveAudit)
+	if command.Version >= model.ClusterVersion6 {
+		c.raiseNumber(publishedReservationKey, command.ReserveAudit)
+	} else {
+		c.raiseNumber(auditReservationKey, command.ReserveAudit)
+	}
 	if command.Audit == nil {
 		return c.applyOnce(command)
 	}
@@ -134,8 +138,12 @@ func (c *Catalog) GetAuditUsage(id model.RepoID) int64 {
 // GetAuditSeal returns a sequence number that every future record of the shard exceeds.
 func (c *Catalog) GetAuditSeal() uint64 { return c.getNumber(auditSealKey) }
 
-// GetAuditReservation returns the highest Command.ReserveAudit so far.
+// GetAuditReservation returns the highest Command.ReserveAudit before cluster version 6.
 func (c *Catalog) GetAuditReservation() uint64 { return c.getNumber(auditReservationKey) }
+
+// GetPublishedAuditReservation returns the highest Command.ReserveAudit from cluster version 6. It covers only
+// the seals that a reader has first published in the log of shardapi.AuditSealShard.
+func (c *Catalog) GetPublishedAuditReservation() uint64 { return c.getNumber(publishedReservationKey) }
 
 func (c *Catalog) removeAuditRecord(key string) {
 	namespace, sequence, _ := strings.Cut(key[len(auditTable):], "/")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/owner/kernel"
@@ -40,27 +41,96 @@ func getFutureSequence(offset time.Duration) uint64 {
 	return kernel.ConvertToAuditSequence(time.Now().Add(offset).UnixMilli())
 }
 
+// sealAuditLog sends the calls with which a gateway seals shard up to sequence.
+func (n *testNode) sealAuditLog(shard model.ShardID, sequence uint64) {
+	call := newReadAuditCall(sequence)
+	if call.Shards[0], call.IsPublished = shard, n.Config.Directory.GetClusterVersion() >= model.ClusterVersion6; call.IsPublished {
+		require.NoError(n.t, getError(router.Call(n.t.Context(), n.Router, shardapi.PublishAuditSeal, &shardapi.AuditSeal{Sequence: sequence})))
+	}
+	requireCall(n, shardapi.ReadAudit, call)
+}
+
+func getAuditReservation(c *catalog.Catalog) uint64 {
+	return max(c.GetAuditReservation(), c.GetPublishedAuditReservation())
+}
+
+// addRecordToShard returns the sequence number of a new record of the shard of l.
+func addRecordToShard(t *testing.T, l leader) uint64 {
+	requireCommand(t, l, catalog.Command{Audit: &model.AuditRecord{Namespace: "a"}})
+	return queryCatalog(t, l, (*catalog.Catalog).GetAuditSeal)
+}
+
+// auditNodes are the voters of shard 2. The published seal is in shard 1.
+type auditNodes struct{ owner, follower *testNode }
+
+func startAuditNodes(t *testing.T, isAtMinVersion bool) (*testCluster, *auditNodes) {
+	c := newTestCluster(t, []model.NodeID{1}, []model.NodeID{1, 2})
+	c.isAtMinVersion.Store(isAtMinVersion)
+	nodes := &auditNodes{follower: c.startNode(1), owner: c.startNode(2)}
+	nodes.follower.waitForLeader(1)
+	return c, nodes
+}
+
+// changeLeader returns the leader of shard 2 in a new term.
+func (nodes *auditNodes) changeLeader() (*testNode, leader) {
+	former, next := nodes.owner, nodes.follower
+	nodes.owner, nodes.follower = next, former
+	waitUntil(next.t, func() bool {
+		return former.host.GetGroup(2).TransferLeadership(next.t.Context(), next.network.Self()) == nil
+	})
+	return next, next.waitForLeader(2)
+}
+
 func TestReadAudit_sealsWithoutALogEntryAndBindsTheNextLeader(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, []model.NodeID{1, 2})
-	first, second := c.startNode(1), c.startNode(2)
-	l := first.takeLeadership(second)
-	requireCall(first, shardapi.ReadAudit, newReadAuditCall(1))
-	reservation := queryCatalog(t, l, (*catalog.Catalog).GetAuditReservation)
-	require.Greater(t, reservation, getFutureSequence(0))
+	for _, isAtMinVersion := range []bool{false, true} {
+		c, nodes := startAuditNodes(t, isAtMinVersion)
+		n, l := nodes.changeLeader()
+		n.sealAuditLog(2, 1)
+		reservation := queryCatalog(t, l, getAuditReservation)
+		require.Greater(t, reservation, getFutureSequence(0))
 
-	requireCall(first, shardapi.ReadAudit, newReadAuditCall(reservation-1000))
-	require.EqualValues(t, 1, queryCatalog(t, l, (*catalog.Catalog).GetAuditSeal), "the read has committed a seal")
-	require.Greater(t, first.addAuditRecord(), reservation-1000)
+		n.sealAuditLog(2, reservation-1000)
+		require.EqualValues(t, 1, queryCatalog(t, l, (*catalog.Catalog).GetAuditSeal), "the read has committed a seal")
+		require.Greater(t, addRecordToShard(t, l), reservation-1000)
 
-	requireCall(first, shardapi.ReadAudit, newReadAuditCall(reservation))
-	second.takeLeadership(first)
-	require.Greater(t, second.addAuditRecord(), reservation)
+		n.sealAuditLog(2, reservation)
+		c.isAtMinVersion.Store(false)
+		n, l = nodes.changeLeader()
+		require.Greater(t, addRecordToShard(t, l), reservation)
 
-	beyondReservation := getFutureSequence(time.Hour)
-	requireCall(second, shardapi.ReadAudit, newReadAuditCall(beyondReservation))
-	first.takeLeadership(second)
-	require.Greater(t, first.addAuditRecord(), beyondReservation)
+		beyondReservation := getFutureSequence(time.Hour)
+		n.sealAuditLog(2, beyondReservation)
+		_, l = nodes.changeLeader()
+		require.Greater(t, addRecordToShard(t, l), beyondReservation)
+	}
+}
+
+func TestReadAudit_withoutAPublishedSealBindsTheNextLeader(t *testing.T) {
+	t.Parallel()
+	_, nodes := startAuditNodes(t, false)
+	n, l := nodes.changeLeader()
+	n.sealAuditLog(2, 1)
+	call := newReadAuditCall(queryCatalog(t, l, getAuditReservation))
+	call.Shards[0] = 2
+	requireCall(n, shardapi.ReadAudit, call)
+	_, l = nodes.changeLeader()
+	require.Greater(t, addRecordToShard(t, l), call.Until.Sequence)
+}
+
+func TestAuditRecord_ofANewLeaderHasTheSequenceNumberOfItsTime(t *testing.T) {
+	t.Parallel()
+	_, nodes := startAuditNodes(t, false)
+	n, l := nodes.changeLeader()
+	addRecordToShard(t, l)
+	page, err := n.Router.ReadAuditLog(t.Context(), shardapi.ReadAuditCall{Namespace: "a", Limit: 1})
+	require.NoError(t, err)
+	require.Len(t, page.Entries, 1)
+	requireCommand(t, l, catalog.Command{ReserveAudit: getFutureSequence(time.Hour)}) // It outlasts a slow change of leader.
+	_, l = nodes.changeLeader()
+	sequence := addRecordToShard(t, l)
+	require.Greater(t, sequence, page.Entries[0].Position.Sequence)
+	require.Less(t, sequence, getFutureSequence(time.Second))
 }
 
 func TestReadAudit_isNotOvertakenByARunningProposal(t *testing.T) {
@@ -78,12 +148,14 @@ func TestReadAudit_isNotOvertakenByARunningProposal(t *testing.T) {
 	n := c.startNode(1)
 	l := n.waitForLeader(1)
 	requireCall(n, shardapi.ReadAudit, newReadAuditCall(1))
-	reservation := queryCatalog(t, l, (*catalog.Catalog).GetAuditReservation)
+	reservation := queryCatalog(t, l, getAuditReservation)
 	holdsRecord.Store(true)
 	var proposal sync.WaitGroup
 	proposal.Go(func() { _, _ = l.Propose(&catalog.Command{Audit: &model.AuditRecord{Namespace: "a"}}) })
 	<-isHeld
-	_, err := callNode(n, shardapi.ReadAudit, newReadAuditCall(reservation))
+	call := newReadAuditCall(reservation)
+	call.IsPublished = true // Publishing it would seal this shard by a log entry.
+	_, err := callNode(n, shardapi.ReadAudit, call)
 	close(released)
 	proposal.Wait()
 	require.NoError(t, err)

@@ -16,6 +16,20 @@ var (
 	AppendAudit       = transport.NewMethod[AppendAuditCall, actorapi.Empty](221).WithTimeout(transport.ShortTimeout)
 )
 
+// AuditSealShard has a seal in its log that is at least every published one.
+const AuditSealShard model.ShardID = 1
+
+// PublishAuditSeal raises the seal of AuditSealShard to that of the call, and returns the result. It needs cluster version 6.
+var PublishAuditSeal = transport.NewMethod[AuditSeal, AuditSeal](147).WithTimeout(transport.ShortTimeout)
+
+// AuditSeal is a sequence number that all future audit records exceed.
+type AuditSeal struct {
+	Sequence uint64
+}
+
+// FindShard implements Routable.
+func (*AuditSeal) FindShard(int) model.ShardID { return AuditSealShard }
+
 // AppendAuditCall stores a record that accompanies no change of Shard, once for each Key.
 type AppendAuditCall struct {
 	Shard  model.ShardID
@@ -37,6 +51,8 @@ type ReadAuditCall struct {
 	// Until is the last position to read. The shards first ensure that they will store no further record up to it.
 	// If it is zero, the call has no such bound, and returns only positions.
 	Until model.AuditPosition
+	// IsPublished is set if PublishAuditSeal has succeeded for Until.
+	IsPublished bool `msg:",omitempty"`
 }
 
 // FindShard implements Routable.

@@ -737,6 +737,58 @@ func (z *AuditPage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z AuditSeal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Sequence"
+	o = append(o, 0x81, 0xa8, 0x53, 0x65, 0x71, 0x75, 0x65, 0x6e, 0x63, 0x65)
+	o = msgp.AppendUint64(o, z.Sequence)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AuditSeal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Sequence":
+			z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sequence")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z AuditSeal) Msgsize() (s int) {
+	s = 1 + 9 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ChangeCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -5072,43 +5124,61 @@ func (z *PushRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadAuditCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Shards"
-	o = append(o, 0x86, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
-	for za0001 := range z.Shards {
-		o, err = z.Shards[za0001].MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.IsPublished == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Shards"
+		o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+		for za0001 := range z.Shards {
+			o, err = z.Shards[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards", za0001)
+				return
+			}
+		}
+		// string "Namespace"
+		o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
+		o = msgp.AppendString(o, z.Namespace)
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o, err = z.Token.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Shards", za0001)
+			err = msgp.WrapError(err, "Token")
 			return
 		}
-	}
-	// string "Namespace"
-	o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
-	o = msgp.AppendString(o, z.Namespace)
-	// string "Token"
-	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o, err = z.Token.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Token")
-		return
-	}
-	// string "After"
-	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
-	o, err = z.After.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	// string "Limit"
-	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt(o, z.Limit)
-	// string "Until"
-	o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
-	o, err = z.Until.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Until")
-		return
+		// string "After"
+		o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+		o, err = z.After.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		// string "Limit"
+		o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+		o = msgp.AppendInt(o, z.Limit)
+		// string "Until"
+		o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+		o, err = z.Until.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "IsPublished"
+			o = append(o, 0xab, 0x49, 0x73, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x73, 0x68, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.IsPublished)
+		}
 	}
 	return
 }
@@ -5180,6 +5250,12 @@ func (z *ReadAuditCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Until")
 				return
 			}
+		case "IsPublished":
+			z.IsPublished, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPublished")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5198,7 +5274,7 @@ func (z *ReadAuditCall) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 6 + z.After.Msgsize() + 6 + msgp.IntSize + 6 + z.Until.Msgsize()
+	s += 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 6 + z.After.Msgsize() + 6 + msgp.IntSize + 6 + z.Until.Msgsize() + 12 + msgp.BoolSize
 	return
 }
 

@@ -8,23 +8,29 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
 const (
 	// AuditReservationPeriod is how far ahead of the time a leader reserves sequence numbers.
 	AuditReservationPeriod = 30 * time.Second
+	// publishedSealTimeout covers a failover of shardapi.AuditSealShard.
+	publishedSealTimeout = 5 * time.Second
 )
 
 // auditSealer lets a leader promise, without a log entry, that all future audit records exceed a sequence number.
-// The commands of its own term carry that seal. It stays within the reservation in the catalog, above which
-// the next leader starts. See journal/design/audit-seal-reservation.md.
+// The commands of its own term carry that seal. It stays within the reservation in the catalog. The next leader starts
+// above that, or above the published seal if that is lower. See journal/design/audit-seal-reservation.md and audit-order.md.
 type auditSealer struct {
 	mutex sync.Mutex
 	// seal is the promise of the leader of term.
 	term, seal uint64
+	// inheritedReservation is the published reservation of earlier leaders, until seal covers their promises.
+	inheritedReservation uint64
 	// pendingCount is the number of proposals that have taken the seal and have not ended.
 	pendingCount int
 }
@@ -40,11 +46,28 @@ func (s *auditSealer) enterTerm(l Leader) error {
 	if l.Term <= s.term {
 		return nil
 	}
-	reservation, err := replica.QueryCatalog(l.Replica, (*catalog.Catalog).GetAuditReservation)
-	if err == nil {
-		s.term, s.seal = l.Term, reservation
+	return l.Replica.ViewCatalog(func(c *catalog.Catalog) error {
+		s.term, s.seal, s.inheritedReservation = l.Term, c.GetAuditReservation(), c.GetPublishedAuditReservation()
+		return nil
+	})
+}
+
+// inheritPromises makes s.seal cover the seals of earlier leaders. Their reservation is usually ahead of the time,
+// and records above it would follow later ones of other shards. It requires s.mutex, which it releases during a call.
+func (s *auditSealer) inheritPromises(l Leader, now uint64) {
+	term, bound := s.term, s.inheritedReservation
+	if bound > max(s.seal, now) {
+		s.mutex.Unlock()
+		ctx, cancel := context.WithTimeout(l.Context, publishedSealTimeout)
+		if published, err := router.Call(ctx, l.Router, shardapi.PublishAuditSeal, &shardapi.AuditSeal{}); err == nil {
+			bound = min(bound, published.Sequence)
+		}
+		cancel()
+		s.mutex.Lock()
 	}
-	return err
+	if s.term == term && s.inheritedReservation != 0 {
+		s.seal, s.inheritedReservation = max(s.seal, bound), 0
+	}
 }
 
 // needsAuditSeal reports whether beginProposal must precede command.
@@ -64,6 +87,11 @@ func (s *auditSealer) beginProposal(l Leader, command *catalog.Command) error {
 	if err := s.enterTerm(l); err != nil {
 		return err
 	}
+	if command.PinRebuild == nil {
+		s.inheritPromises(l, ConvertToAuditSequence(now))
+	} else { // The call could wait for this very command.
+		s.seal, s.inheritedReservation = max(s.seal, s.inheritedReservation), 0
+	}
 	command.SealAudit = max(s.seal, ConvertToAuditSequence(now))
 	s.pendingCount++
 	return nil
@@ -76,14 +104,14 @@ func (s *auditSealer) endProposal() {
 }
 
 // trySeal reports whether all future records exceed sequence. If not, only a log entry can ensure that.
-func (s *auditSealer) trySeal(l Leader, sequence uint64) (isSealed bool, err error) {
+func (s *auditSealer) trySeal(l Leader, sequence uint64, isPublished bool) (isSealed bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.enterTerm(l); err != nil || s.term != l.Term {
 		return false, err
 	}
 	return replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) bool {
-		if s.pendingCount == 0 && sequence <= c.GetAuditReservation() {
+		if s.pendingCount == 0 && (sequence <= c.GetAuditReservation() || isPublished && sequence <= c.GetPublishedAuditReservation()) {
 			s.seal = max(s.seal, sequence)
 		}
 		return sequence <= max(s.seal, c.GetAuditSeal())
@@ -91,31 +119,31 @@ func (s *auditSealer) trySeal(l Leader, sequence uint64) (isSealed bool, err err
 }
 
 // SealAuditLogs makes all future records of the shards of leaders exceed sequence. The caller then confirms their leaderships.
-func SealAuditLogs(ctx context.Context, leaders []Leader, sequence uint64) error {
+func SealAuditLogs(ctx context.Context, leaders []Leader, sequence uint64, isPublished bool) error {
 	if sequence == 0 {
 		return nil
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(MaxBroadcastProposalCount)
 	for _, l := range leaders {
-		isSealed, err := l.auditSealer.trySeal(l, sequence)
+		isSealed, err := l.auditSealer.trySeal(l, sequence, isPublished)
 		if err != nil || ctx.Err() != nil {
 			return cmp.Or(group.Wait(), err, status.Errorf(status.Unavailable, "the read of the audit log was canceled"))
 		}
 		if !isSealed {
-			group.Go(func() error { return l.commitAuditSeal(ctx, sequence) })
+			group.Go(func() error { return l.commitAuditSeal(ctx, sequence, isPublished) })
 		}
 	}
 	return group.Wait()
 }
 
-func (l Leader) commitAuditSeal(ctx context.Context, sequence uint64) error {
+func (l Leader) commitAuditSeal(ctx context.Context, sequence uint64, isPublished bool) error {
 	release, err := l.AcquireBroadcastSlot(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
-	if isSealed, err := l.auditSealer.trySeal(l, sequence); isSealed || err != nil { // A concurrent read may have renewed the reservation.
+	if isSealed, err := l.auditSealer.trySeal(l, sequence, isPublished); isSealed || err != nil { // A concurrent read may have renewed the reservation.
 		return err
 	}
 	reservation := ConvertToAuditSequence(l.GetEarliestTime() + AuditReservationPeriod.Milliseconds())

@@ -18,6 +18,20 @@ func (s *Service) handleAuditReads(host *multiraft.Host) {
 	}
 	shardapi.ReadAudit.Handle(s.Config.Network.Mux(), read)
 	shardapi.ReadAuditOfShards.Handle(s.Config.Network.Mux(), read)
+	kernel.Handle(s.Feature, shardapi.PublishAuditSeal, Leader.publishAuditSeal)
+}
+
+func (l Leader) publishAuditSeal(ctx context.Context, call *shardapi.AuditSeal) (*shardapi.AuditSeal, error) {
+	seal := new(shardapi.AuditSeal)
+	err := l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		seal.Sequence = c.GetAuditSeal()
+		return nil
+	})
+	if err == nil && seal.Sequence < call.Sequence {
+		seal.Sequence = call.Sequence
+		_, err = l.Propose(&catalog.Command{SealAudit: call.Sequence})
+	}
+	return seal, err
 }
 
 // readAudit merges the records of call.Shards. It fails unless this node leads them all.
@@ -27,7 +41,7 @@ func (s *Service) readAudit(ctx context.Context, host *multiraft.Host, call *sha
 		return nil, err
 	}
 	// A seal in memory counts only if the leadership is confirmed after it.
-	if err := kernel.SealAuditLogs(ctx, leaders, call.Until.Sequence); err != nil {
+	if err := kernel.SealAuditLogs(ctx, leaders, call.Until.Sequence, call.IsPublished); err != nil {
 		return nil, err
 	}
 	if _, err := s.ConfirmLeaders(ctx, host, leaders); err != nil {
