@@ -5,11 +5,13 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/gateway/gitservice"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/failpoint"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
@@ -18,10 +20,13 @@ import (
 // serveAuditedRoute logs every change that was or may have been applied, except the changes of refs, which the
 // feeds record. The line is a copy of what the audit log stores (audit_record.go), and a crash can lose it.
 func (s *Server) serveAuditedRoute(c *call, route *route) error {
-	if route.method == http.MethodGet || route.path == objectSearchPath || route.path == prewarmPath || route.permission == auth.Push {
+	if route.method == http.MethodGet || route.path == objectSearchPath || route.path == prewarmPath {
 		return s.serveRoute(c, route)
 	}
-	err := panics.CatchPanic(status.OutcomeUnknown, func() error { return s.serveRoute(c, route) })
+	err := panics.CatchPanic(status.OutcomeUnknown, func() error { return s.serveChange(c, route) })
+	if route.permission == auth.Push {
+		return err
+	}
 	outcome := model.AuditApplied
 	if !c.hasBegun {
 		outcome = classifyOutcome(err)
@@ -30,6 +35,18 @@ func (s *Server) serveAuditedRoute(c *call, route *route) error {
 	if outcome != model.AuditRefused && (route.class != gitservice.BackupWork || c.input != nil) {
 		failpoint.WaitIfHeld(failpoint.RequestAudit)
 		c.logChange(outcome)
+	}
+	return err
+}
+
+// serveChange is serveRoute for a request that changes something. Once the backend may have applied that,
+// the only error is an unknown outcome, whichever later step of the handler fails.
+func (s *Server) serveChange(c *call, route *route) error {
+	var mayBeApplied atomic.Bool
+	c.ctx = shardapi.WithWriteFlag(c.ctx, &mayBeApplied)
+	err := s.serveRoute(c, route)
+	if err != nil && mayBeApplied.Load() && !c.hasBegun {
+		return status.MarkOutcomeUnknown(err)
 	}
 	return err
 }

@@ -120,7 +120,11 @@ func forwardToOwner[Q, R any, P interface {
 	if err := cmp.Or(markInvalid(validate(request)), c.checkShard(request.FindShard(c.server.config.Directory.GetShardCount()))); err != nil {
 		return nil, err
 	}
-	response, err := router.Call(c.ctx, c.server.config.Router, method, request)
+	send := router.Call[Q, R, P]
+	if c.input != nil { // validate sets it for a change that a user can see.
+		send = router.CallRepeatableWrite
+	}
+	response, err := send(c.ctx, c.server.config.Router, method, request)
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +189,7 @@ func (c *backupCall) listRecords() ([]byte, error) {
 	var records shardapi.Repositories
 	for len(records) < request.Limit {
 		limit := min(request.Limit-len(records), api.MaxPageSize) // More records can exceed transport.MaxPayloadBytes.
-		page, err := c.server.backend.List(c.ctx, shardapi.ListRequest{Prefix: request.Prefix, AfterName: request.AfterName, Limit: limit})
+		page, err := c.server.listShards(c.call, shardapi.ListRequest{Prefix: request.Prefix, AfterName: request.AfterName, Limit: limit})
 		if err != nil {
 			return nil, err
 		}

@@ -81,3 +81,18 @@ func TestRevokeToken_outlastsTheLongestTokenOnAClockThatIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func (b *rotatingBackend) PutIdempotencyRecord(ctx context.Context, _ shardapi.Target, _ model.Idempotency, record []byte) ([]byte, error) {
+	shardapi.ReportWrite(ctx)
+	_, err := b.Create(ctx, nil)
+	return record, err
+}
+
+func TestMintToken_isNotRefusedAfterItsAuditRecordIsStored(t *testing.T) {
+	backend := new(rotatingBackend)
+	server := newTestServer(t, backend)
+	backend.authority = server.authority
+	response := sendAsAdmin(server, http.MethodPost, "/v1/tokens", `{"namespace": "a", "access": "read"}`)
+	require.NotRegexp(t, `gf\d_`, response.Body.String())
+	require.Equal(t, http.StatusGatewayTimeout, response.Code, response.Body.String())
+}

@@ -15,7 +15,7 @@ the calls and proposals that they cause. An error that the request itself causes
 | Audit log of the cluster | Charged | Charged, read slot |
 | Object search | Its listing was not charged | Charged by the number of shards, read slot |
 | Namespace deletion | Only the owners' jobs were charged | Each listing and the jobs are charged, read slot |
-| Listing of a backup | Charged for its records, as background work | Unchanged. Only the admin token can call it, and it ends at a final error |
+| Listing of a backup | Charged for its records, as background work | Also charged like a listing, read slot |
 | Revocation of a namespace or monitor token | Charged like a creation, unbounded | Write slot, 256 proposals on each node, charged to the next one |
 | Restoring the revocations of a backup | 64 shards at a time | Also a write slot |
 | Revocation of a repository token with derived tokens | Unbounded in number, and not charged | 8 on each gateway, one for each token, charged to the next one |

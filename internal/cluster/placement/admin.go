@@ -30,7 +30,7 @@ func retryDuringElection(ctx context.Context, operation func(context.Context) er
 }
 
 // retryTransientErrors repeats an idempotent operation while it gets no answer or no leader.
-// When ctx ends it returns status.OutcomeUnknown if any attempt may have been applied.
+// Its error is status.OutcomeUnknown if any attempt may have been applied.
 func retryTransientErrors(ctx context.Context, operation func(context.Context) error) error {
 	code, backoff := status.Unavailable, wait.Backoff{Initial: minActiveInterval, Max: minIdleInterval / 2}
 	var lastErr error
@@ -44,6 +44,9 @@ func retryTransientErrors(ctx context.Context, operation func(context.Context) e
 			code = status.OutcomeUnknown
 		case status.Unavailable, status.NotLeader:
 		default:
+			if err != nil && code == status.OutcomeUnknown {
+				return status.MarkOutcomeUnknown(err)
+			}
 			return err
 		}
 		if !backoff.Wait(ctx) {

@@ -36,7 +36,7 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 		_, err := callLeader(ctx, s, model.SystemShard, removeNodeMethod, &nodeRequest{Name: name})
 		return err
 	})
-	if len(blocked) > 0 {
+	if len(blocked) > 0 && status.IsRefusal(err) {
 		return status.Errorf(status.Conflict, "%s wait for node %s: another of their replicas restarted or was down when it failed, so it may have "+
 			"the only copy of acknowledged writes. Start it. If its disk is lost, remove it with --accept-data-loss (accept_data_loss=true), "+
 			"which bans that disk, and loses writes only if another one is damaged or was restored from an old copy", describeShards(blocked), name)
@@ -44,7 +44,10 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return retryTransientErrors(ctx, func(ctx context.Context) error { return s.storeRemoval(ctx, node) })
+	if err := retryTransientErrors(ctx, func(ctx context.Context) error { return s.storeRemoval(ctx, node) }); err != nil {
+		return status.MarkOutcomeUnknown(err)
+	}
+	return nil
 }
 
 // storeRemoval makes the committed removal of node durable in this node's cached map. After a full outage the system shard may

@@ -100,7 +100,7 @@ func (r *Router) AppendAuditRecord(ctx context.Context, record *model.AuditRecor
 		_, err := Call(probeCtx, r, shardapi.ReadAudit, &shardapi.ReadAuditCall{Shards: []model.ShardID{call.Shard}})
 		cancel()
 		for mustRepeat := err == nil; mustRepeat; {
-			_, err = callRepeatableWrite(ctx, r, shardapi.AppendAudit, call)
+			_, err = CallRepeatableWrite(ctx, r, shardapi.AppendAudit, call)
 			isBound = isBound || !status.IsRefusal(err)
 			mustRepeat = err != nil && isBound && backoff.Wait(ctx)
 		}

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"gitfleet/internal/cluster/transport"
@@ -54,7 +55,8 @@ func (r *Router) Fetch(ctx context.Context, call shardapi.FetchCall) (*actorapi.
 // publishes it, and again if the leader has lost the upload.
 func (r *Router) Push(ctx context.Context, request *shardapi.PushRequest) (*model.PushResult, error) {
 	var upload uint64
-	return decodeResult[model.PushResult](r.sendWrite(ctx, &request.Target,
+	isChange := func(result []byte) bool { return len(request.Updates) > 0 && hasAcceptedUpdate(result) }
+	return decodeResult[model.PushResult](r.sendRejectableWrite(ctx, &request.Target, isChange,
 		func(leader transport.Endpoint, attempt model.Attempt) (*shardapi.WriteResponse, error) {
 			if request.Spool != nil && upload == 0 {
 				uploaded, err := uploadPack(ctx, leader, request)
@@ -73,6 +75,15 @@ func (r *Router) Push(ctx context.Context, request *shardapi.PushRequest) (*mode
 			}
 			return response, err
 		}))
+}
+
+// hasAcceptedUpdate takes an encoded model.PushResult.
+func hasAcceptedUpdate(encoded []byte) bool {
+	if len(encoded) == 0 {
+		return true
+	}
+	result, err := decodeResult[model.PushResult](encoded, nil)
+	return err != nil || result.UnpackError == "" && (result.Rejections == nil || slices.Contains(result.Rejections, ""))
 }
 
 func uploadPack(ctx context.Context, leader transport.Endpoint, request *shardapi.PushRequest) (*shardapi.UploadResponse, error) {

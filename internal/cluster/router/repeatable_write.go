@@ -9,9 +9,9 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// callRepeatableWrite is Call for a request that changes state. Once one try has had an unknown outcome,
+// CallRepeatableWrite is Call for a request that changes state. Once one try has had an unknown outcome,
 // its only error is status.OutcomeUnknown.
-func callRepeatableWrite[Q, R any, P shardapi.Routable[Q]](ctx context.Context, r *Router, method transport.Method[Q, R], request P) (response *R, err error) {
+func CallRepeatableWrite[Q, R any, P shardapi.Routable[Q]](ctx context.Context, r *Router, method transport.Method[Q, R], request P) (response *R, err error) {
 	mayBeApplied := false
 	err = r.tryLeader(ctx, request.FindShard, func(_ model.ShardID, node model.NodeID) (err error) {
 		response, err = method.Call(ctx, r.network.Peer(node), request)
@@ -19,7 +19,10 @@ func callRepeatableWrite[Q, R any, P shardapi.Routable[Q]](ctx context.Context, 
 		return err
 	})
 	if err != nil && mayBeApplied {
-		return nil, status.Errorf(status.OutcomeUnknown, "the request may or may not be applied; repeat it: %v", err)
+		err = status.MarkOutcomeUnknown(err)
+	}
+	if !status.IsRefusal(err) {
+		shardapi.ReportWrite(ctx)
 	}
 	return response, err
 }

@@ -90,7 +90,7 @@ func (r *Router) GetPlacement(ctx context.Context, target shardapi.Target) (*sha
 // CollectGarbage implements shardapi.Backend.
 func (r *Router) CollectGarbage(ctx context.Context, call shardapi.CollectCall) (*shardapi.CollectResponse, error) {
 	call.Nonce = rand.Uint64()
-	return callRepeatableWrite(ctx, r, shardapi.CollectGarbage, &call)
+	return CallRepeatableWrite(ctx, r, shardapi.CollectGarbage, &call)
 }
 
 // Update implements shardapi.Backend.
@@ -140,7 +140,11 @@ func (r *Router) PutIdempotencyRecord(ctx context.Context, target shardapi.Targe
 
 func (r *Router) exchangeIdempotencyRecord(ctx context.Context, target shardapi.Target, call *shardapi.IdempotencyRecordCall) ([]byte, error) {
 	call.Name, call.TokenID, call.TokenFamily = target.Name, target.TokenID, target.TokenFamily
-	response, err := Call(ctx, r, shardapi.IdempotencyRecord, call)
+	send := Call[shardapi.IdempotencyRecordCall, shardapi.IdempotencyRecordResponse]
+	if call.Audit != nil { // Any other record changes nothing by itself.
+		send = CallRepeatableWrite
+	}
+	response, err := send(ctx, r, shardapi.IdempotencyRecord, call)
 	if err != nil || !response.Found {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func (r *Router) sendRevocation(ctx context.Context, call *shardapi.RevokeCall) 
 		// The revocation outlives its client, which may have disconnected because it is exiting.
 		return r.revokeInAllShards(context.WithoutCancel(ctx), call)
 	}
-	_, err := callRepeatableWrite(ctx, r, shardapi.RevokeToken, call)
+	_, err := CallRepeatableWrite(ctx, r, shardapi.RevokeToken, call)
 	return err
 }
 
@@ -63,7 +63,7 @@ func (r *Router) revokeInAllShards(ctx context.Context, call *shardapi.RevokeCal
 	// The shard of the audit record is called separately, because its outcome decides whether the request has a record.
 	var auditErr error
 	var auditCalls sync.WaitGroup
-	auditCalls.Go(func() { _, auditErr = callRepeatableWrite(ctx, r, shardapi.RevokeToken, &auditedCall) })
+	auditCalls.Go(func() { _, auditErr = CallRepeatableWrite(ctx, r, shardapi.RevokeToken, &auditedCall) })
 	mayBeApplied, otherErr := r.revokeInShards(ctx, slices.DeleteFunc(shards, func(shard model.ShardID) bool { return shard == call.AuditShard }), &otherCall)
 	auditCalls.Wait()
 

@@ -202,6 +202,11 @@ type sendAttempt func(leader transport.Endpoint, attempt model.Attempt) (*sharda
 // sendWrite applies a write at most once and returns its encoded result. An unanswered attempt
 // is resolved before the next one is sent.
 func (r *Router) sendWrite(ctx context.Context, target *shardapi.Target, send sendAttempt) ([]byte, error) {
+	return r.sendRejectableWrite(ctx, target, func([]byte) bool { return true }, send)
+}
+
+// sendRejectableWrite is sendWrite for a write whose result can be a rejection, which isChange detects.
+func (r *Router) sendRejectableWrite(ctx context.Context, target *shardapi.Target, isChange func(result []byte) bool, send sendAttempt) ([]byte, error) {
 	var result []byte
 	var unresolved error
 	err := r.tryLeader(ctx, target.FindShard, func(shard model.ShardID, node model.NodeID) error {
@@ -231,11 +236,14 @@ func (r *Router) sendWrite(ctx context.Context, target *shardapi.Target, send se
 		}
 		if response.IsReplay {
 			shardapi.ReportReplay(ctx)
+		} else if isChange(response.Result) {
+			shardapi.ReportWrite(ctx)
 		}
 		result = response.Result
 		return nil
 	})
 	if unresolved != nil {
+		shardapi.ReportWrite(ctx)
 		return nil, status.Errorf(status.OutcomeUnknown, "the owner of %s was lost during the write, which may or may not be applied: %v", target.Name, unresolved)
 	}
 	return result, err

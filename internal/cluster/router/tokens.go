@@ -50,6 +50,6 @@ func (r *Router) CheckToken(ctx context.Context, token model.TokenID) (err error
 
 // RecordPushGrants implements shardapi.Backend.
 func (r *Router) RecordPushGrants(ctx context.Context, call *shardapi.PushGrantsCall) error {
-	_, err := Call(ctx, r, shardapi.RecordPushGrants, call)
+	_, err := CallRepeatableWrite(ctx, r, shardapi.RecordPushGrants, call)
 	return err
 }

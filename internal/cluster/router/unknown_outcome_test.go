@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,5 +48,40 @@ func TestWrites_areNotRepeatedWhenTheirResolutionFails(t *testing.T) {
 			require.Equal(t, status.OutcomeUnknown, status.GetCode(err), "write %d after %s", index, code)
 			require.Equal(t, index+1, callCount)
 		}
+	}
+}
+
+func TestPutIdempotencyRecord_ofAnAuditedRequestKeepsAnUnknownOutcome(t *testing.T) {
+	router, mux := startRouter(t)
+	var mayBeApplied atomic.Bool
+	ctx, cancel := context.WithCancel(shardapi.WithWriteFlag(t.Context(), &mayBeApplied))
+	defer cancel()
+	shardapi.IdempotencyRecord.Handle(mux, func(context.Context, *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {
+		cancel()
+		return nil, status.Errorf(status.OutcomeUnknown, "the leader lost its quorum")
+	})
+	_, err := router.PutIdempotencyRecord(ctx, shardapi.Target{Audit: &model.AuditRecord{}}, model.Idempotency{}, []byte{0})
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(err))
+	require.True(t, mayBeApplied.Load())
+}
+
+func TestPush_reportsAWriteOnlyIfAnUpdateWasAccepted(t *testing.T) {
+	for _, test := range []struct {
+		result   model.PushResult
+		expected bool
+	}{
+		{model.PushResult{}, true},
+		{model.PushResult{Rejections: []string{"stale", ""}}, true},
+		{model.PushResult{Rejections: []string{"stale", "stale"}}, false},
+		{model.PushResult{UnpackError: "invalid pack"}, false},
+	} {
+		router, mux := startRouter(t)
+		encoded, err := test.result.MarshalMsg(nil)
+		require.NoError(t, err)
+		answerWith(mux, shardapi.Push, &shardapi.WriteResponse{Result: encoded}, "")
+		var mayBeApplied atomic.Bool
+		_, err = router.Push(shardapi.WithWriteFlag(t.Context(), &mayBeApplied), &shardapi.PushRequest{Updates: make([]model.RefUpdate, 2)})
+		require.NoError(t, err)
+		require.Equal(t, test.expected, mayBeApplied.Load(), "%+v", test.result)
 	}
 }

@@ -98,3 +98,11 @@ func IsRefusal(err error) bool {
 	code := GetCode(err)
 	return err != nil && code != OutcomeUnknown && code != Internal
 }
+
+// MarkOutcomeUnknown returns a non-nil err as the error of a request that may have been applied before it failed.
+func MarkOutcomeUnknown(err error) error {
+	if GetCode(err) == OutcomeUnknown {
+		return err
+	}
+	return Errorf(OutcomeUnknown, "the request may have been applied; a later step failed with %s: %v", GetCode(err), err)
+}

@@ -39,18 +39,25 @@ func (f Feature[L]) GetShardLeader(shard model.ShardID) (L, error) {
 	return f.FindLeader(func(int) model.ShardID { return shard })
 }
 
-// Handle serves method where this node leads the request's shard.
+// Handle serves method where this node leads the request's shard. See WriteProgress for its errors.
 func Handle[L, Q, R any, P shardapi.Routable[Q]](f Feature[L], method transport.Method[Q, R], handle func(L, context.Context, P) (*R, error)) {
-	method.Handle(f.Config.Network.Mux(), bindToLeader(f, handle))
+	method.Handle(f.Config.Network.Mux(), bindToLeader(f, func(owner Leader, ctx context.Context, request P) (*R, error) {
+		write := new(WriteProgress)
+		owner.Writes = []*WriteProgress{write}
+		response, err := handle(f.Bind(owner), ctx, request)
+		return response, write.convertError(err)
+	}))
 }
 
-// HandleInline is Handle with transport.Method.HandleInlineUntilWait. handle reaches the catalog only through
+// HandleInline is Handle with transport.Method.HandleInlineUntilWait, for a read. handle reaches the catalog only through
 // ViewCatalog and workers only through RunOnWorker, which call transport.EndInline as needed.
 func HandleInline[L, Q, R any, P shardapi.Routable[Q]](f Feature[L], method transport.Method[Q, R], handle func(L, context.Context, P) (*R, error)) {
-	method.HandleInlineUntilWait(f.Config.Network.Mux(), bindToLeader(f, handle))
+	method.HandleInlineUntilWait(f.Config.Network.Mux(), bindToLeader(f, func(owner Leader, ctx context.Context, request P) (*R, error) {
+		return handle(f.Bind(owner), ctx, request)
+	}))
 }
 
-func bindToLeader[L, Q, R any, P shardapi.Routable[Q]](f Feature[L], handle func(L, context.Context, P) (*R, error)) func(context.Context, *Q) (*R, error) {
+func bindToLeader[L, Q, R any, P shardapi.Routable[Q]](f Feature[L], handle func(Leader, context.Context, P) (*R, error)) func(context.Context, *Q) (*R, error) {
 	return func(ctx context.Context, request *Q) (*R, error) {
 		owner, err := f.findLeaderOfAnyEpoch(P(request).FindShard)
 		if err == nil && !owner.hasEnteredEpoch() {
@@ -60,6 +67,6 @@ func bindToLeader[L, Q, R any, P shardapi.Routable[Q]](f Feature[L], handle func
 		if err != nil {
 			return nil, err
 		}
-		return handle(f.Bind(owner), ctx, request)
+		return handle(owner, ctx, request)
 	}
 }

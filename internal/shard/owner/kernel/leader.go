@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"context"
 
 	"gitfleet/internal/cluster/multiraft"
@@ -23,6 +24,8 @@ type Leader struct {
 	Term    uint64
 	// TermReport is what the gateway of the request verifies before it uses the response.
 	TermReport model.TermReport
+	// Writes has the calls on whose behalf the Leader proposes.
+	Writes []*WriteProgress
 }
 
 func (s *Shard) GetLeader() (Leader, error) {
@@ -97,11 +100,9 @@ func (l Leader) CommitCommand(command *catalog.Command) (catalog.Outcome, error)
 	}
 	entry := command.Encode()
 	result, err := runStep(l.Config, ProposalStep, entry, func() (any, error) { return l.Group.Propose(l.Term, entry) })
-	if err != nil {
-		return catalog.Outcome{}, err
-	}
-	outcome := result.(catalog.Outcome)
-	return outcome, outcome.Err
+	outcome, _ := result.(catalog.Outcome) // It is nil after an error.
+	l.recordProposal(command, &outcome, err)
+	return outcome, cmp.Or(err, outcome.Err)
 }
 
 // ProposeAttempt commits command as the given attempt of a client's write.

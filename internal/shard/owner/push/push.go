@@ -45,7 +45,7 @@ func (l Leader) CommitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		return nil, err
 	}
 	l.RecordRequest(&request.Target)
-	write := &QueuedWrite{Call: call}
+	write := &QueuedWrite{Call: call, progress: l.Writes}
 	response, err := l.submitPush(ctx, repository, write)
 	if err == nil && request.LFS == nil {
 		l.recordRaceOutcome(request, response)
@@ -198,6 +198,7 @@ func (l Leader) decideBatch(repository *model.Repository, request *actorapi.Prep
 		command.Commit.Stages = append(command.Commit.Stages, staged.ID.Index)
 	}
 	l.addPushConditions(command, repository, batch)
+	l.Writes = listAppliedWrites(batch, command)
 	failpoint.WaitIfHeld(failpoint.Prepared)
 	var index uint64
 	if len(prepared.Effect) == 0 {

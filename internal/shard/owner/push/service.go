@@ -85,6 +85,9 @@ func (s *Service) CommitRewrite(l kernel.Leader, id model.RepoID, rewrite gc.Rew
 	write := &QueuedWrite{
 		stage: rewrite.Stage, requester: rewrite.Requester, removed: response, mergedRows: response.Rows, Mutation: actorapi.Mutation{PendingPack: response.PendingPack},
 	}
+	if rewrite.Requester != nil {
+		write.progress = l.Writes
+	}
 	_, err := state.Writes.Submit(id, write, state.RunBatch)
 	return err
 }

@@ -5,6 +5,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/owner/extents"
+	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
@@ -25,6 +26,8 @@ type QueuedWrite struct {
 	Call *shardapi.PushCall
 	// requester is set for a collection that a client has requested.
 	requester *shardapi.CollectCall
+	// progress is the kernel.Leader.Writes of the call that has submitted Call or requester.
+	progress []*kernel.WriteProgress
 	// removed describes the pack of a compaction or collection.
 	removed *actorapi.StageResponse
 	// stage is nil for a small push.
