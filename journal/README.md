@@ -12,6 +12,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Checkpoints that append pages](design/appended-pages.md)
 - [Resolving an unanswered write](design/attempts.md)
 - [Audit records are stored by the entry that makes the change](design/audit-log.md)
+- [Readers publish the seal of the audit log in one shard](design/audit-order.md)
 - [Leaders seal the audit log in memory, within a reservation](design/audit-seal-reservation.md)
 - [Backup](design/backup.md)
 - [A forced recovery names the lost nodes and bans their disks](design/banned-disks.md)
@@ -198,6 +199,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An amended copy suppressed its original](bugs/amended-copy.md)
 - [An archive revealed a hidden LFS pointer](bugs/archive-revealed-hidden-lfs-pointer.md)
 - [A refresh could not replace `release` by `release/1.0`](bugs/atomic-replacement.md)
+- [After a change of leader, the audit log was not oldest first](bugs/audit-log-out-of-order.md)
 - [Audit records could fill a disk, hide a parameter and hold a token](bugs/audit-record-contents.md)
 - [A repository token could fill the disks with audit records](bugs/audit-records-fill-disks.md)
 - [A graceful stop dropped queued audit records](bugs/audit-records-lost-at-exit.md)
@@ -333,6 +335,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An interrupted snapshot destroyed the replica's own versions](bugs/interrupted-snapshots.md)
 - [JGit resends a push whose response was lost](bugs/jgit-resends-push.md)
 - [JGit gets an unknown outcome for an exceeded quota](bugs/jgit-unknown-rejection.md)
+- [The manual promised 409 for a key that is reused on another repository](bugs/key-reuse-in-the-manual.md)
 - [Two tests killed the voters before they had stored a demotion's commit](bugs/kill-before-commit-of-demotion.md)
 - [A lagging node with a full disk never freed it](bugs/lagging-full-disk.md)
 - [A merge above a limit got 409](bugs/landing-limit-status.md)
@@ -421,6 +424,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A finished recovery was reported as still running](bugs/recovery-misses-new-voter.md)
 - [A forced recovery through a node with an old map banned a running node](bugs/recovery-through-an-old-map.md)
 - [A refused refresh had already changed refs](bugs/refresh-checks-settings-first.md)
+- [A refused request was applied](bugs/refusal-after-commit.md)
 - [Gateways refused requests while a node returned](bugs/refusals-during-return.md)
 - [A creation got 401, but was applied without an audit record](bugs/refused-creation-applied.md)
 - [A rejected push let a copy apply after a change of owner](bugs/rejected-push-advertisement.md)
@@ -512,6 +516,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A slow reader held a worker once the buffers were full](bugs/slow-reader-holds-worker.md)
 - [Under steady large pushes, a replica with a slow disk never became a voter](bugs/slow-replica-never-votes.md)
 - [`recreate-shard` emptied a shard that a slow node held](bugs/slow-survivor.md)
+- [A stale entry of push_repos blocked reads and a namespace's feed](bugs/stale-push-grant.md)
 - [A paused node hung a command](bugs/stalled-client-transfers.md)
 - [Two tests of stalled responses could deadlock](bugs/stalled-response-test-deadlock.md)
 - [The status reported versions and keys before nodes used them](bugs/status-ahead-of-nodes.md)
@@ -527,6 +532,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A merging pull restored a reverted change in a moved file that has a more similar copy](bugs/trial-merge-base-name.md)
 - [A merging pull delayed all pushes by 1.3 s for each repetitive file](bugs/trial-merge-many-repetitive-files.md)
 - [A truncated error body was a final error without a code](bugs/truncated-error-body.md)
+- [The feed of a namespace lost the updates of a large push](bugs/truncated-feed-event.md)
 - [A checkpoint delayed the exit after SIGTERM](bugs/uncancellable-checkpoint.md)
 - [A database with rows kept its pages of 2 KiB](bugs/unchanged-page-size.md)
 - [One uncommitted entry retained a node's whole log](bugs/uncommitted-tail-retains-log.md)
