@@ -116,7 +116,7 @@ func (r *relay) addFrame(frame *tunnel.Frame) (err error) {
 
 // skipSentBytes returns the part of data that the client does not have.
 func (r *relay) skipSentBytes(data []byte) ([]byte, error) {
-	if r.sentHead != nil && (r.head.StatusCode != r.sentHead.StatusCode || findField(r.head, "Content-Length") != findField(r.sentHead, "Content-Length")) {
+	if r.sentHead != nil && !hasEqualRepresentation(r.head, r.sentHead) {
 		return nil, errResponseChanged
 	}
 	count := min(int64(len(data)), r.sentBytes-r.repeatedBytes)
@@ -189,7 +189,7 @@ func (r *relay) finishResponse() error {
 	if r.sentHead != nil && r.head.StatusCode != r.sentHead.StatusCode {
 		return r.describeResponse()
 	}
-	if r.repeatedBytes < r.sentBytes {
+	if r.repeatedBytes < r.sentBytes || r.sentHead != nil && !hasEqualRepresentation(r.head, r.sentHead) {
 		return errResponseChanged
 	}
 	return r.sendHeldBytes(r.held.getSize())
@@ -202,8 +202,16 @@ func (r *relay) describeResponse() error {
 	return fmt.Errorf("HTTP %d: %s", r.head.StatusCode, strings.TrimSpace(string(text)))
 }
 
+// representationFields describe the body. The other fields describe one transmission.
+var representationFields = []string{"Content-Length", "Content-Range", "Content-Type", "Content-Disposition", "ETag"}
+
+// hasEqualRepresentation reports whether a client that has the head a can take the body of b.
+func hasEqualRepresentation(a, b *tunnel.ResponseHead) bool {
+	return a == b || a.StatusCode == b.StatusCode && !slices.ContainsFunc(representationFields, func(name string) bool { return findField(a, name) != findField(b, name) })
+}
+
 func findField(head *tunnel.ResponseHead, name string) string {
-	if index := slices.IndexFunc(head.Fields, func(field tunnel.Field) bool { return field.Name == name }); index >= 0 {
+	if index := slices.IndexFunc(head.Fields, func(field tunnel.Field) bool { return strings.EqualFold(field.Name, name) }); index >= 0 {
 		return head.Fields[index].Value
 	}
 	return ""

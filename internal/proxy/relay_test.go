@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"pgregory.net/rapid"
 
+	"gitfleet/api"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/proxy/tunnel"
 	"gitfleet/internal/support/leaktest"
@@ -83,4 +85,15 @@ func TestRelay_refusesToContinueWithOtherBytes(t *testing.T) {
 	require.NoError(t, r.addFrame(&tunnel.Frame{Data: []byte("abc"), IsFlushed: true}))
 	r.beginResponse(&tunnel.ResponseHead{StatusCode: http.StatusOK})
 	require.ErrorIs(t, r.addFrame(&tunnel.Frame{Data: []byte("aXcdef")}), errResponseChanged)
+}
+
+func TestRelay_refusesToContinueAnotherRepresentationWithEqualBytes(t *testing.T) {
+	for _, name := range []string{"Etag", "ETag", "Content-Range", "Content-Disposition", api.RequestIDHeader} {
+		r := &relay{writer: httptest.NewRecorder(), held: spool{budget: newSpoolBudget("", 0)}}
+		r.beginResponse(&tunnel.ResponseHead{StatusCode: http.StatusOK, Fields: []tunnel.Field{{Name: name, Value: "old"}}})
+		require.NoError(t, r.addFrame(&tunnel.Frame{Data: []byte("abc"), IsFlushed: true}))
+		r.beginResponse(&tunnel.ResponseHead{StatusCode: http.StatusOK, Fields: []tunnel.Field{{Name: name, Value: "new"}}})
+		err := r.addFrame(&tunnel.Frame{Data: []byte("abcdef")})
+		require.Equal(t, name != api.RequestIDHeader, errors.Is(err, errResponseChanged), name)
+	}
 }
