@@ -253,6 +253,8 @@ type replicaState struct {
 	IsNonVoter bool `msg:"o,omitempty"`
 	// HasAllExtents holds for the log up to AppliedIndex, which release 679e562 omits.
 	AppliedIndex uint64 `msg:"a,omitempty"`
+	// CompleteIndex is that of DataShards.GetCopyProgress, unless HasAllExtents is set.
+	CompleteIndex uint64 `msg:"ci,omitempty"`
 	// Only a leader reports the fields below.
 	ExtentChangeIndex uint64         `msg:"e,omitempty"`
 	Voters            []model.NodeID `msg:"v,omitempty"`

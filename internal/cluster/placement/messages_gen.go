@@ -2283,8 +2283,8 @@ func (z *replicaRequest) Msgsize() (s int) {
 func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.IsRecovering == false {
 		zb0001Len--
@@ -2310,17 +2310,21 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.ExtentChangeIndex == 0 {
+	if z.CompleteIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Voters == nil {
+	if z.ExtentChangeIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.CaughtUp == nil {
+	if z.Voters == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.CaughtUp == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2367,11 +2371,16 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.AppliedIndex)
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "ci"
+			o = append(o, 0xa2, 0x63, 0x69)
+			o = msgp.AppendUint64(o, z.CompleteIndex)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "e"
 			o = append(o, 0xa1, 0x65)
 			o = msgp.AppendUint64(o, z.ExtentChangeIndex)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
@@ -2379,7 +2388,7 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.Voters[za0001]))
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CaughtUp)))
@@ -2471,6 +2480,12 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AppliedIndex")
 				return
 			}
+		case "ci":
+			z.CompleteIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CompleteIndex")
+				return
+			}
 		case "e":
 			z.ExtentChangeIndex, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -2537,7 +2552,7 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *replicaState) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CaughtUp) * (msgp.Uint64Size))
+	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 3 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CaughtUp) * (msgp.Uint64Size))
 	return
 }
 

@@ -187,7 +187,9 @@ func (s *Service) describeNode() *description {
 				replica.ExtentChangeIndex = s.Shards.GetExtentChangeIndex(shard)
 			}
 		}
-		replica.HasAllExtents = s.hasAllExtents(shard)
+		if replica.HasAllExtents = s.hasAllExtents(shard); !replica.HasAllExtents {
+			_, replica.CompleteIndex = s.Shards.GetCopyProgress(shard)
+		}
 		described.Replicas = append(described.Replicas, replica)
 	}
 	if s.getMap().ClusterID != view.ClusterID { // The first map has arrived, so the fields can contradict each other.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 )
 
 // copyingShards is a replica that always lacks the extents after completeIndex.
@@ -43,16 +42,4 @@ func TestService_HasCopiedExtents_requiresOnlyTheExtentsOfARecentSample(t *testi
 	require.False(t, s.hasCopiedExtents(1))
 	shards.appliedIndex, shards.completeIndex = 60, 50
 	require.True(t, s.hasCopiedExtents(1))
-}
-
-// The follower has every extent up to the leader's report, and is copying one that was published since.
-func TestReplicaState_IsFullCopy_ignoresAnExtentThatFollowsTheLeadersReport(t *testing.T) {
-	s := &Service{Config: Config{Shards: &copyingShards{appliedIndex: 12, completeIndex: 11}}}
-	leader := &replicaState{Node: 1, IsLeader: true, Voters: nodeIDs{1, 2, 3}, CaughtUp: nodeIDs{2, 3}, AppliedIndex: 10, ExtentChangeIndex: 10}
-	follower := replicaState{Node: 2, HasData: true, AppliedIndex: 12, HasAllExtents: true}
-	require.True(t, follower.isFullCopy(leader))
-	follower.HasAllExtents = s.hasAllExtents(1)
-	knownbug.ExpectFailure(t, "under_replicated_shards counts packs that are being copied", func(t require.TestingT) {
-		require.True(t, follower.isFullCopy(leader))
-	})
 }

@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 )
 
 const maxListedShards = 100
@@ -72,6 +73,10 @@ func (s *Service) collectStatus(ctx context.Context) *api.Cluster {
 	members := view.ListMembers()
 	observed := s.observeSections(ctx, view, members)
 	observed.recheckLeaderless(func(nodes []model.NodeID) *observation { return s.observeSections(ctx, view, nodes) })
+	observed.recheckCopyingVoters(func(nodes []model.NodeID) *observation {
+		wait.Sleep(ctx, copyRecheckDelay)
+		return s.observeSections(ctx, view, nodes)
+	})
 	observed.now = s.Directory.clock.GetEarliest()
 	cache.cluster = summarizeCluster(view.Map, members, observed)
 	cache.cluster.RecoveryID = s.GetRecoveryID()
