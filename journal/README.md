@@ -208,6 +208,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [One wrong response of a bucket made `backup delete` destroy kept backups](bugs/backup-deletion-evidence.md)
 - [A page of a backup's listing exceeded the frame limit](bugs/backup-page-exceeds-frame.md)
 - [Retention kept only damaged backups](bugs/backup-retention-of-damaged-data.md)
+- [The shipped balancers refused requests within the documented limits](bugs/balancers-below-the-limits.md)
 - [A rejoined node was banned when its placement directory was damaged](bugs/ban-after-damaged-records.md)
 - [The batch example deleted a fork whose patch it had not collected](bugs/batch-example-broken-body.md)
 - [Large pushes to forks stopped the small pushes of their busy parent](bugs/batches-behind-large-pushes.md)
@@ -396,6 +397,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A refused ref left a partial import](bugs/partial-first-import.md)
 - [A paused placement leader accepted a retired admin token](bugs/paused-leader-accepts-retired-token.md)
 - [A returning node's placement update crashed the survivor at every start](bugs/placement-update-of-dropped-history.md)
+- [The proxy returned one blob under another's ETag](bugs/proxy-continues-another-blob.md)
 - [A push after a long pre-push hook got 504 from the proxy](bugs/proxy-long-pre-push-hook.md)
 - [Clones that waited for the proxy's transfer slots failed, and delayed pushes](bugs/proxy-queued-clones.md)
 - [Stalled feeds took the proxy beyond 128 MB](bugs/proxy-stalled-feeds.md)
@@ -520,6 +522,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A paused node hung a command](bugs/stalled-client-transfers.md)
 - [Two tests of stalled responses could deadlock](bugs/stalled-response-test-deadlock.md)
 - [The status reported versions and keys before nodes used them](bugs/status-ahead-of-nodes.md)
+- [`under_replicated_shards` was rarely 0 under large pushes](bugs/status-counts-running-copies.md)
 - [The status hid the rise of the cluster version](bugs/status-hides-version-rise.md)
 - [Three statements about the status page were wrong](bugs/status-page-texts.md)
 - [A stream to a node with a blocked port waited for five minutes](bugs/stream-behind-firewall.md)
