@@ -32,6 +32,19 @@ None of the rejected ones was built.
 
 A repository without LFS entries and without the setting pays one loop over its packs.
 
+## Cost
+
+Microseconds of `Prepare` for each of 96 one-file commits, in batches of 16, with `require_lfs_objects`. These are three alternating runs of a temporary benchmark on a busy machine.
+
+| Write | Before | After |
+|---|---|---|
+| Push, directory of 100 files | 80, 53, 69 | 68, 86, 78 |
+| Push, directory of 7,000 files | 1,218, 1,386, 1,330 | 1,313, 1,002, 1,156 |
+| Landing by merge, 100 files | 161, 140, 185 | 309, 276, 269 |
+| Landing by merge, 7,000 files | 5,945, 6,027, 6,182 | 8,029, 8,650, 9,313 |
+
+A pushed commit's difference is already in its index. A landing's trees are read again, which costs 35 to 100% more.
+
 ## Protections and a prune
 
 A protection is the promise that an object will still be there when the push arrives. A prune has to erase a secret at once. Both cannot hold.

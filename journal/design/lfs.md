@@ -49,6 +49,14 @@ the commit. But three operations install a new root above an old one, and the ne
 The first two treat absent and hidden objects alike, so the refusal reveals nothing. Rejecting such a pointer at the push would have been
 simpler, but either tells hidden from absent objects, or forbids pointers to other servers. A list of all earlier roots in the lineage would avoid the refusal, but has to survive flattening and restores.
 
+A later attempt to end the first refusal compared three more designs on paper. The refusal remains a known issue.
+
+| Design | Why not |
+|---|---|
+| Refuse only if the object is hidden | The answer would confirm a guess of a hidden file's content |
+| Keep the old root, and copy the later history | A fork is one effect with at most an inline pack, so it would need a stage, and a time that grows with that history |
+| Store an entry that denies each such object | Collections, flattenings, updates from the parent, further restricted forks and salvages would each have to keep it. One that forgets reveals the object |
+
 ## What the model test found
 
 The set of objects that a root reaches is cached for the cluster, under a key of the packs up to the root's. An LFS object can be in a later pack
@@ -61,6 +69,9 @@ A first version left credentials out of the actions, because git-lfs knows those
 whole object of 600 MB, got 401, and sent it again. An action now has the token in a header of its own.
 
 git-lfs treats 422 to an upload as success, and does not repeat a batch after 503 or 504. So a wrong hash gets 400, and each transient failure 429.
+
+An upload below 4 MiB a second is replicated only after its last byte, which for several GB can outlast the 30 s of git-lfs. A test expected that
+disconnect to discard the upload, and passed without a fix: the server does not cancel a write when its client leaves, so the object is stored. A real timeout of git-lfs was not tried.
 
 ## Measurements
 
