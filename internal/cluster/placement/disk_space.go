@@ -79,6 +79,9 @@ func (s *Service) getLeaderFreeBytes() int64 {
 	if s.diskFailingSince.Load() != nil {
 		return min(s.Shards.GetFreeBytes(), diskspace.MinForWrites+freeBytesHysteresis)
 	}
+	if s.Shards.HasRefusedExtent() {
+		return min(s.Shards.GetFreeBytes(), minLeaderFreeBytes-1)
+	}
 	return s.Shards.GetFreeBytes()
 }
 

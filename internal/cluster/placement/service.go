@@ -37,6 +37,8 @@ type DataShards interface {
 	ListStoredShards() []model.ShardID
 	// GetFreeBytes returns the free space of the data directory.
 	GetFreeBytes() int64
+	// HasRefusedExtent reports whether a new extent did not fit recently.
+	HasRefusedExtent() bool
 }
 
 // CopyGuard protects the extents of the data shards that the node leads, which their logs do not contain.
