@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -26,18 +27,42 @@ const (
 	maxBuilderCandidates    = 2
 	// findDerivedTimeout is short because the caller can proceed without an answer.
 	findDerivedTimeout = 50 * time.Millisecond
+	// buildGracePeriod lets a request that is repeated, or that moves to an exclusive worker, find its build still running.
+	buildGracePeriod = 3 * time.Second
 	// builderGenerationSpan consecutive generations of a history have one builder, which then has close neighbors for each.
 	builderGenerationSpan = 512
 )
 
 type (
-	derivedKey    = [16]byte
-	derivedCache  = otter.Cache[derivedKey, *actorapi.DeriveResponse]
-	derivedLoader = otter.LoaderFunc[derivedKey, *actorapi.DeriveResponse]
+	derivedKey     = [16]byte
+	derivedCache   = otter.Cache[derivedKey, *actorapi.DeriveResponse]
+	derivedFlights = wait.Flights[derivedKey, *actorapi.DeriveResponse]
 )
 
-// derivedCaches holds the results that this node built, and those it was told of.
-type derivedCaches struct{ built, located *derivedCache }
+// derivedCaches holds the results that this node built, and those it was told of. A load ends when no request waits for it.
+type derivedCaches struct {
+	built, located  *derivedCache
+	builds, lookups *derivedFlights
+}
+
+// loadDerived returns the entry of key in cache, which load supplies if it is missing.
+func loadDerived(
+	ctx context.Context, cache *derivedCache, flights *derivedFlights, key derivedKey, load func(context.Context) (*actorapi.DeriveResponse, error),
+) (*actorapi.DeriveResponse, error) {
+	if cached, found := cache.GetIfPresent(key); found {
+		return cached, nil
+	}
+	return flights.Run(ctx, key, func(ctx context.Context) (*actorapi.DeriveResponse, error) {
+		if cached, found := cache.GetIfPresent(key); found { // Another load has just ended.
+			return cached, nil
+		}
+		response, err := load(ctx)
+		if err == nil {
+			cache.Set(key, response)
+		}
+		return response, err
+	})
+}
 
 func getIdleTimeout(entry otter.Entry[derivedKey, *actorapi.DeriveResponse]) time.Duration {
 	if slices.ContainsFunc(entry.Value.Extents, chunkcache.IsLongLived) {
@@ -54,7 +79,10 @@ func newDerivedCaches() derivedCaches {
 	}
 	expiring := options
 	expiring.ExpiryCalculator = otter.ExpiryCreating[derivedKey, *actorapi.DeriveResponse](derivedLocationLifetime)
-	return derivedCaches{built: otter.Must(&options), located: otter.Must(&expiring)}
+	return derivedCaches{
+		built: otter.Must(&options), located: otter.Must(&expiring),
+		builds: &derivedFlights{GracePeriod: buildGracePeriod}, lookups: new(derivedFlights),
+	}
 }
 
 // derivedService has each derived pack built once in the cluster.
@@ -65,18 +93,17 @@ type derivedService struct {
 
 // locateDerived returns a result to a worker. All nodes ask the same rendezvous-hashed builder.
 func (s *derivedService) locateDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
-	locate := func(ctx context.Context, _ derivedKey) (*actorapi.DeriveResponse, error) {
-		ctx = context.WithoutCancel(ctx) // Other callers share this load.
+	locate := func(ctx context.Context) (*actorapi.DeriveResponse, error) {
 		build := func(ctx context.Context, node model.NodeID) (*actorapi.DeriveResponse, error) {
 			return buildDerivedMethod.Call(ctx, s.config.Network.Peer(node), request)
 		}
 		read := health.HedgedRead[*actorapi.DeriveResponse]{Network: s.config.Network, Sources: s.chooseBuilders(request), Read: build, IsFinal: isDerivationRefused}
-		if response, err := read.Run(ctx); err == nil || isDerivationRefused(err) {
+		if response, err := read.Run(ctx); err == nil || isDerivationRefused(err) || ctx.Err() != nil {
 			return response, err
 		}
 		return s.buildDerived(ctx, request)
 	}
-	return s.caches.located.Get(ctx, request.Key, derivedLoader(locate))
+	return loadDerived(ctx, s.caches.located, s.caches.lookups, request.Key, locate)
 }
 
 // chooseBuilders returns the nodes that build the result of request, in the order of preference.
@@ -123,7 +150,7 @@ func (s *derivedService) buildDerived(ctx context.Context, request *actorapi.Der
 	if cached, found := s.caches.built.GetIfPresent(key); found && !s.holdsExtents(cached) {
 		s.caches.built.Invalidate(key)
 	}
-	return s.caches.built.Get(ctx, key, derivedLoader(func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
+	return loadDerived(ctx, s.caches.built, s.caches.builds, key, func(ctx context.Context) (*actorapi.DeriveResponse, error) {
 		derivedBuilds.Inc()
 		completed := *request
 		for _, neighbor := range findNeighbors(s.caches.built.Values(), request.HistoryPosition) {
@@ -132,8 +159,8 @@ func (s *derivedService) buildDerived(ctx context.Context, request *actorapi.Der
 			}
 		}
 		// The key stands in for a repository id, which only selects the worker.
-		return worker.Call(context.WithoutCancel(ctx), s.config.Workers, key, actorapi.BuildDerived, &completed)
-	}))
+		return worker.Call(ctx, s.config.Workers, key, actorapi.BuildDerived, &completed)
+	})
 }
 
 // holdsExtents also delays the expiry of the extents.

@@ -1,6 +1,7 @@
 package layercache
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -59,4 +60,23 @@ func TestDerivedCaches_expireUnusedResults(t *testing.T) {
 	entry, found := built.GetEntry(derivedKey{})
 	require.True(t, found)
 	require.LessOrEqual(t, entry.ExpiresAfter(), derivedIdleTimeout)
+}
+
+func TestLocateDerived_cancelsTheBuildOfAnAbandonedRequest(t *testing.T) {
+	cluster := &transporttest.Cluster{}
+	network := cluster.StartNetwork(t, 1)
+	service := &derivedService{config: Config{Network: network, Directory: cluster}, caches: newDerivedCaches()}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancelled := make(chan struct{})
+	buildDerivedMethod.Handle(network.Mux(), func(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+		return loadDerived(ctx, service.caches.built, service.caches.builds, request.Key, func(ctx context.Context) (*actorapi.DeriveResponse, error) {
+			cancel()
+			<-ctx.Done()
+			close(cancelled)
+			return nil, ctx.Err()
+		})
+	})
+	_, err := service.locateDerived(ctx, &actorapi.DeriveRequest{})
+	require.ErrorIs(t, err, context.Canceled)
+	<-cancelled
 }

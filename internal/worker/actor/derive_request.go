@@ -27,22 +27,20 @@ func (h *Host) awaitDerived(ctx context.Context, request *actorapi.DeriveRequest
 			return nil, err
 		}
 	}
-	var timeout <-chan time.Time
+	waiting := ctx
 	if h.isDedicated {
-		timeout = time.After(dedicatedDeriveTimeout)
+		var cancel context.CancelFunc
+		waiting, cancel = context.WithTimeout(ctx, dedicatedDeriveTimeout)
+		defer cancel()
 	}
-	select {
-	case <-timeout:
+	response, err := h.deriveFlight.Run(waiting, request.Key, func(ctx context.Context) (*actorapi.DeriveResponse, error) {
+		return actorapi.Derive.Call(ctx, h.node, request)
+	})
+	switch {
+	case err == nil:
+		return response.Data, budget.FromContext(ctx).Charge(decodedDerivedFactor * int64(len(response.Data)))
+	case ctx.Err() == nil && waiting.Err() != nil:
 		return nil, h.requireExclusive("the call waits for a derived result")
-	case result := <-h.deriveFlight.DoChan(string(request.Key[:]), func() (any, error) {
-		return actorapi.Derive.Call(context.Background(), h.node, request)
-	}):
-		if result.Err != nil {
-			return nil, result.Err
-		}
-		data := result.Val.(*actorapi.DeriveResponse).Data
-		return data, budget.FromContext(ctx).Charge(decodedDerivedFactor * int64(len(data)))
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
+	return nil, err
 }

@@ -17,6 +17,8 @@ import (
 	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // Config configures a Host.
@@ -62,7 +64,7 @@ type Host struct {
 	deltaBases  *deltaBaseCache
 	checkpoints checkpointLocks
 
-	deriveFlight    singleflight.Group
+	deriveFlight    wait.Flights[[16]byte, *actorapi.DeriveResponse]
 	deriveWaitCount atomic.Int32
 	// isDedicated is set if a call keeps every other repository out of this worker.
 	isDedicated bool
