@@ -39,6 +39,10 @@ func TestService_movesLeadershipOffFullDiskAndBack(t *testing.T) {
 
 	setFreeBytes(preferred, minLeaderFreeBytes+freeBytesHysteresis)
 	waitUntilLeader(t, preferred)
+
+	preferred.Shards.(*noDataShards).hasRefusedExtent.Store(true)
+	setFreeBytes(preferred, 2*minLeaderFreeBytes)
+	waitUntilLeader(t, last)
 }
 
 func TestService_prefersAFailingExtentStoreToADiskThatRefusesWrites(t *testing.T) {

@@ -106,7 +106,8 @@ func TestService_AdmitNode_refusesAnotherCluster(t *testing.T) {
 // noDataShards serves a cluster that has only the system shard.
 type noDataShards struct {
 	DataShards
-	usedBytes atomic.Int64
+	usedBytes        atomic.Int64
+	hasRefusedExtent atomic.Bool
 }
 
 const testDiskBytes = 10 << 30
@@ -115,7 +116,7 @@ func (*noDataShards) ListStoredShards() []model.ShardID { return nil }
 
 func (s *noDataShards) GetFreeBytes() int64 { return testDiskBytes - s.usedBytes.Load() }
 
-func (*noDataShards) HasRefusedExtent() bool { return false }
+func (s *noDataShards) HasRefusedExtent() bool { return s.hasRefusedExtent.Load() }
 
 // A leader that was cut off does not know that its successor has made the caller a voter.
 func TestService_ConfirmRemoval_needsAQuorum(t *testing.T) {
