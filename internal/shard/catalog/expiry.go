@@ -72,6 +72,8 @@ func (c *Catalog) expireRows(command *Command) (expired []*model.Repository) {
 			repository := c.GetRepository(parseRepoID(key[1:]))
 			if repository.Phase == model.Live {
 				expired = append(expired, repository)
+			} else if repository.Phase == model.Restorable && command.Version >= model.ClusterVersion6 && c.extendRestoreWindow(*repository) {
+				continue
 			}
 			c.deleteWithWindow(*repository, command)
 		case importTable:

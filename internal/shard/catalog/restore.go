@@ -11,6 +11,10 @@ import (
 // its database, its extents and its pin on its parent, so restoring it changes nothing but this shard's
 // rows. When the window ends, the record becomes model.Deleted. See journal/design/restore-window.md.
 
+// MinimalRestoreWindow, from cluster version 6, is the Command.RestoreWindow of a deletion that has no window and is no purge.
+// The repository is collected at once, unless an earlier holder of its name is restorable.
+const MinimalRestoreWindow = -1
+
 func makeRestorablePrefix(name string) string { return restorableTable + name + "\x00" }
 
 // listRestorableKeys returns the keys of a restorable repository, whose value is its id.
@@ -29,7 +33,8 @@ func (c *Catalog) deleteWithWindow(repository model.Repository, command *Command
 	} else if repository.Phase == model.Live {
 		c.addLifecycleEvent(model.RepoDeletedEvent, &repository, command.Time)
 	}
-	if command.RestoreWindow == 0 || repository.Phase != model.Live {
+	isFinal := command.RestoreWindow == 0 || command.RestoreWindow == MinimalRestoreWindow && c.FindRestorable(repository.Name) == nil
+	if isFinal || repository.Phase != model.Live {
 		c.addTombstone(&repository, command)
 		c.markDeleted(repository)
 		return
@@ -41,6 +46,20 @@ func (c *Catalog) deleteWithWindow(repository model.Repository, command *Command
 	c.indexRepository(&repository)
 	c.putRepository(&repository)
 	c.observer.OnRepositoryChange(&repository)
+}
+
+// extendRestoreWindow keeps a restorable repository until after the window of the previous holder of its name,
+// which a restore would otherwise return in its place. It returns false if there is no such holder.
+func (c *Catalog) extendRestoreWindow(repository model.Repository) bool {
+	_, id := findFirstRow[model.RepoID](&c.overlay, makeRestorablePrefix(repository.Name), appendNumber("", ^(repository.DeletedIndex-1)))
+	if id == nil {
+		return false
+	}
+	c.unindexRepository(&repository)
+	repository.ExpiresAt = c.GetRepository(*id).ExpiresAt + 1
+	c.indexRepository(&repository)
+	c.putRepository(&repository)
+	return true
 }
 
 // FindRestorable returns the restorable repository that had name last, or nil.

@@ -36,6 +36,26 @@ func TestRestore_keepsExtentsAndVersionUntilWindowEnds(t *testing.T) {
 	require.Equal(t, status.NotFound, status.GetCode(applyNext(t, c, restore).Err))
 }
 
+func TestRestore_neverReturnsAnEarlierHolderAfterTheWindowOfALaterOne(t *testing.T) {
+	for _, laterWindow := range []int64{MinimalRestoreWindow, 10, 3000} {
+		c := New(MemoryStore{}, 0, nullObserver{})
+		var lastID model.RepoID
+		for index, window := range []int64{5000, laterWindow, laterWindow} {
+			lastID = model.RepoID{3 - byte(index)}
+			applyNext(t, c, Command{Version: model.ClusterVersion6, Create: &model.Repository{State: model.RepoState{ID: lastID}, Name: "a/b"}})
+			applyNext(t, c, Command{Version: model.ClusterVersion6, Time: 1000 * int64(index), RestoreWindow: window, Delete: &lastID})
+		}
+		for _, now := range []int64{2500, 4999, 5000, 5001, 5002, 5002} {
+			applyNext(t, c, Command{Version: model.ClusterVersion6, Time: now, Expire: true})
+			if restorable := c.FindRestorable("a/b"); restorable != nil {
+				require.Equal(t, lastID, restorable.State.ID, "at %d, with the window %d", now, laterWindow)
+			}
+			require.Equal(t, now < 5000, c.GetRepository(model.RepoID{3}).Phase == model.Restorable, "the first window is whole")
+		}
+		require.Nil(t, c.FindRestorable("a/b"))
+	}
+}
+
 func TestDerive_isRefusedAfterRevocationOfIssuer(t *testing.T) {
 	c := New(MemoryStore{}, 0, nullObserver{})
 	issuer := model.TokenID{1}

@@ -60,7 +60,7 @@ func (l Leader) runDeletion(ctx context.Context, call *shardapi.DeletionCall, po
 	if !call.Purges {
 		restoreWindow = l.service.getRestoreWindow()
 	}
-	if restoreWindow == 0 {
+	if restoreWindow <= 0 {
 		l.service.feed.Bind(l.Leader).DrainNamespaceStreams(ctx, call.Namespace)
 	}
 	for {

@@ -12,11 +12,15 @@ import (
 
 // getRestoreWindow returns the value of catalog.Command.RestoreWindow for a deletion or an expiry.
 func (s *Service) getRestoreWindow() int64 {
-	return s.Config.RestoreWindow.Milliseconds()
+	window := s.Config.RestoreWindow.Milliseconds()
+	if window == 0 && s.Config.Directory.GetClusterVersion() >= model.ClusterVersion6 {
+		return catalog.MinimalRestoreWindow
+	}
+	return window
 }
 
 func (l Leader) DeleteRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
-	if call.Purges || l.service.getRestoreWindow() == 0 {
+	if call.Purges || l.service.getRestoreWindow() <= 0 {
 		l.service.feed.Bind(l.Leader).DrainEventStreams(ctx, call)
 	}
 	var restorableID model.RepoID
