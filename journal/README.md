@@ -194,6 +194,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 ## Bugs
 
 - [Abandoned content reads held the exclusive workers](bugs/abandoned-content-reads.md)
+- [Abandoned archives were still built, long after their token was revoked](bugs/abandoned-derived-builds.md)
 - [A merge or revert refused an admitted object](bugs/admitted-object-refused.md)
 - [The advance of force-recover broke forks, served a pruned secret and repeated a write](bugs/advance-of-force-recover.md)
 - [An amended copy suppressed its original](bugs/amended-copy.md)
@@ -458,6 +459,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The proxy reported a denied ref as pushed](bugs/resolved-push-denied-ref.md)
 - [A repeated restore left forks without their parent](bugs/restore-after-failed-parent.md)
 - [A restore called unreadable forks present](bugs/restore-after-lost-ancestor.md)
+- [After `--restore-window` was shortened, a restore returned an earlier repository](bugs/restore-after-shortened-window.md)
 - [A backup of cluster version 5 was not restored correctly before the rise](bugs/restore-before-the-rise.md)
 - [A restore counted a fork that inherits a lost pack as present](bugs/restore-beside-lost-pack.md)
 - [Two leads about restores that did not repeat](bugs/restore-leads.md)

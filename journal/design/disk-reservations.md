@@ -22,8 +22,9 @@ Three rules came from cases that a plain watermark gets wrong:
 
 - **A gateway that is a replica has a pack twice.** Its spools count as free space for extents, down to 544 MiB. Otherwise a push of 480 MiB would
   need 2 GiB.
-- **Reads and small spools must work on a full disk.** Each kind of temporary file has an allowance that may use the disk down to 36 MiB.
-  The first allowance for spools was 32 MiB. An older reproduction pushes 60 MiB through a gateway with 100 MiB free, and failed.
+- **Reads and small spools must work on a full disk.** Each kind of temporary file has an allowance that may use the disk down to 20 MiB.
+  The first allowance for spools was 32 MiB, and the first watermark 36 MiB. An older reproduction, which pushes 60 MiB through a gateway with
+  100 MiB free, failed with either.
 - **A refused extent frees its space at once,** so placement would never see that the owner's disk is too small. The node therefore competes for
   leaderships as a full one for a minute. Its replicas do not move for that.
 

@@ -31,10 +31,10 @@ const (
 	// MinForHousekeeping applies to a compaction that pushes wait for, a collection on a full disk, and the replacement of a damaged file.
 	MinForHousekeeping = 256 << 20
 	MinForRefDeletions = 64 << 20
-	// MinForReads applies to the allowance of ReserveTemporary.
-	MinForReads       = MinForCheckpoints + 4<<20
-	MinForCheckpoints = 32 << 20
-	MinForRestores    = 16 << 20
+	MinForCheckpoints  = 32 << 20
+	// MinForReads applies to the allowance of ReserveTemporary. A node is ready, and must serve reads, down to MinForCheckpoints.
+	MinForReads    = 20 << 20
+	MinForRestores = 16 << 20
 	// bytesPerInode makes the watermarks apply to free inodes as well.
 	bytesPerInode = 64 << 10
 
