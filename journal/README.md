@@ -157,6 +157,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Memory of workers and of a node](design/worker-memory.md)
 - [Worker pool](design/worker-pool.md)
 - [A saved workspace is one commit with unfiltered files](design/workspaces-as-one-commit.md)
+- [Workspaces let git decide, and store two trees](design/workspaces-follow-git.md)
 - [Who sequences a repository's writes](design/write-sequencing.md)
 
 ## Measurements
@@ -562,5 +563,10 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Git with `http.userAgent` resent a push through the shipped haproxy](bugs/user-agent-resends-push.md)
 - [A directory with 300,000 subdirectories could not be cloned](bugs/wide-directory.md)
 - [Workspaces uploaded decrypted files, and failed after interruptions](bugs/workspace-filters-and-interruptions.md)
+- [A branched rollout exposed the solution, and a workspace's patch was wrong](bugs/workspace-fork-and-patch.md)
+- [Workspaces deleted and uploaded ignored files](bugs/workspace-ignored-files.md)
+- [A killed restore could not be repeated, and none worked without hard links](bugs/workspace-restore-locks.md)
+- [A restored workspace had the wrong history](bugs/workspace-shallow-history.md)
+- [Saves kept old content, failed on one file, or could not be restored](bugs/workspace-stale-and-omitted-files.md)
 - [A write token multiplies its quota by forking](bugs/write-token-multiplies-quota.md)
 - [A fork acknowledged a push on a version that a forced recovery had dropped](bugs/writes-on-a-lost-layer.md)

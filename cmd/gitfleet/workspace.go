@@ -47,5 +47,8 @@ func (s *session) printWorkspace(action string, result *workspace.Result) error 
 	for _, omission := range result.Omitted {
 		s.printProgress("not saved: %s", omission)
 	}
+	for _, warning := range result.Warnings {
+		s.printProgress("warning: %s", warning)
+	}
 	return s.printResult(result, func(table io.Writer) { fmt.Fprintln(table, action, result.Ref, "at", result.Commit) })
 }

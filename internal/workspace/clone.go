@@ -1,9 +1,10 @@
 // Package workspace saves the branches, HEAD, index and working tree of a clone as a commit under refs/workspaces/ of
 // its origin, and restores them. It runs on the client and uses the installed git, 2.31 or later.
 //
-// The working tree is stored byte for byte, since line ending conversion cannot always be reversed. For that the
-// package keeps a private Git directory inside the clone's. It shares the clone's objects, has attributes that disable
-// every conversion, and has an index that caches the ids of the working tree's files. filters.go has the exception.
+// Git decides which files are ignored and how a patch shows them, and git-lfs what to upload. A restore writes files byte
+// for byte, since line ending conversion cannot always be reversed. For that the package keeps a private Git directory
+// inside the clone's. It shares the clone's objects, has attributes that disable every conversion, and has an index that
+// caches the ids of the working tree's files. filters.go has the exception.
 //
 // docs/formats.md describes the stored commit.
 package workspace
@@ -18,6 +19,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,7 +38,7 @@ var commonSettings = []string{
 // privateSettings make the private index reflect the file system, whatever the user's configuration says.
 var privateSettings = []string{
 	"core.autocrlf=false", "core.fileMode=true", "core.symlinks=true", "core.ignoreCase=false",
-	"core.trustCtime=true", "core.checkStat=default",
+	"core.trustCtime=true", "core.checkStat=default", "core.protectNTFS=true", "core.protectHFS=true",
 }
 
 // clone is a working tree with its repository, locked against other saves and restores. All paths are absolute.
@@ -44,11 +46,14 @@ type clone struct {
 	root, gitDirectory, commonDirectory, indexPath string
 	// privateDirectory is the private Git directory. temporaryDirectory is inside it, and starts empty.
 	privateDirectory, temporaryDirectory string
+	objectFormat                         string
 	// git uses the clone's Git directory, and privateGit the private one.
 	git, privateGit gitRunner
 	// ref is the full name of the workspace's ref in origin.
 	ref  string
 	lock *os.File
+	// wasGitKilled is set once a signal has ended a git process.
+	wasGitKilled atomic.Bool
 	// getConfiguration reads the configuration once.
 	getConfiguration func() (configuration, error)
 }
@@ -78,11 +83,11 @@ func openClone(ctx context.Context, options Options) (*clone, error) {
 		return nil, fmt.Errorf("git rev-parse printed %q: git must be 2.31 or later, "+
 			"and the path of the clone must not contain a newline", output)
 	}
-	c := &clone{root: lines[0], gitDirectory: lines[1], commonDirectory: lines[2], indexPath: lines[3], ref: ref}
+	c := &clone{root: lines[0], gitDirectory: lines[1], commonDirectory: lines[2], indexPath: lines[3], objectFormat: lines[5], ref: ref}
 	c.privateDirectory = filepath.Join(c.gitDirectory, "gitfleet-workspace")
 	c.temporaryDirectory = filepath.Join(c.privateDirectory, "tmp")
 
-	git.directory = c.root
+	git.directory, git.wasKilled = c.root, &c.wasGitKilled
 	git.environment = slices.DeleteFunc(slices.Clone(git.environment), func(assignment string) bool {
 		name, _, _ := strings.Cut(assignment, "=")
 		return name == "GIT_COMMON_DIR" || name == "GIT_INDEX_FILE" || strings.HasSuffix(name, "_PATHSPECS")
@@ -92,15 +97,17 @@ func openClone(ctx context.Context, options Options) (*clone, error) {
 	c.git = git.withVariables("GIT_DIR="+c.gitDirectory, "GIT_INDEX_FILE="+c.indexPath)
 	c.privateGit = git.withSettings(privateSettings...).withVariables("GIT_DIR=" + c.privateDirectory)
 	c.getConfiguration = sync.OnceValues(c.readConfiguration)
-	if err := c.preparePrivateDirectory(lines[5]); err != nil {
+	if err := c.preparePrivateDirectory(); err != nil {
 		c.close()
 		return nil, fmt.Errorf("prepare %s: %w", c.privateDirectory, err)
 	}
+	// If this process is killed, the next command waits for its checkout. Other git commands could start a daemon.
+	c.privateGit.inheritedFiles = []*os.File{c.lock}
 	return c, nil
 }
 
 // preparePrivateDirectory locks the private Git directory, creates its files and removes those of a killed process.
-func (c *clone) preparePrivateDirectory(objectFormat string) (err error) {
+func (c *clone) preparePrivateDirectory() (err error) {
 	for _, name := range []string{"refs", "info", "tips"} {
 		if err := os.MkdirAll(filepath.Join(c.privateDirectory, name), 0o777); err != nil {
 			return err
@@ -124,7 +131,7 @@ func (c *clone) preparePrivateDirectory(objectFormat string) (err error) {
 	}
 	for name, content := range map[string]string{
 		"HEAD":            "ref: refs/heads/unused\n",
-		"config":          "[core]\nrepositoryFormatVersion = 1\n[extensions]\nobjectFormat = " + objectFormat + "\n",
+		"config":          "[core]\nrepositoryFormatVersion = 1\n[extensions]\nobjectFormat = " + c.objectFormat + "\n",
 		"info/attributes": rawAttributes,
 	} {
 		path := filepath.Join(c.privateDirectory, name)
@@ -132,22 +139,17 @@ func (c *clone) preparePrivateDirectory(objectFormat string) (err error) {
 			err = errors.Join(err, os.WriteFile(path, []byte(content), 0o666))
 		}
 	}
-	return errors.Join(err, c.removeStaleIndexLock(),
+	return errors.Join(err, c.removeStaleLocks(),
 		os.RemoveAll(c.temporaryDirectory), os.Mkdir(c.temporaryDirectory, 0o777))
 }
 
-// getNewIndexPath returns the temporary file in which a restore builds the index.
-func (c *clone) getNewIndexPath() string { return filepath.Join(c.temporaryDirectory, "new-index") }
-
-// removeStaleIndexLock removes the lock of the clone's index if a killed restore left it. Only such a lock is a hard
-// link to the new index.
-func (c *clone) removeStaleIndexLock() error {
-	lockPath := c.indexPath + ".lock"
-	lock, lockErr := os.Lstat(lockPath)
-	if index, err := os.Lstat(c.getNewIndexPath()); err == nil && lockErr == nil && os.SameFile(lock, index) {
-		return os.Remove(lockPath)
+// replaceFile writes the file at path, in the private Git directory, atomically.
+func (c *clone) replaceFile(path, content string) error {
+	temporaryPath := filepath.Join(c.temporaryDirectory, "replacement")
+	if err := os.WriteFile(temporaryPath, []byte(content), 0o666); err != nil {
+		return err
 	}
-	return nil
+	return os.Rename(temporaryPath, path)
 }
 
 // findGitDirectory returns the path of the clone's Git directory within the working tree, such as ".git", or "" if

@@ -9,7 +9,10 @@ func (c *clone) readConfiguration() (configuration, error) {
 	records, err := c.git.listRecords("config", "-z", "--list")
 	values := configuration{}
 	for _, record := range records {
-		key, value, _ := strings.Cut(record, "\n")
+		key, value, hasValue := strings.Cut(record, "\n")
+		if !hasValue {
+			value = "true"
+		}
 		values[key] = value
 	}
 	return values, err
@@ -27,16 +30,22 @@ func (values configuration) getUpstream(ref string) string {
 	return values[section+".merge"]
 }
 
-// listFilters returns the names of the filters that have a clean command, except Git LFS.
+// listFilters returns the names of the filters that have a clean command.
 func (values configuration) listFilters() map[string]bool {
 	names := map[string]bool{}
 	for key, command := range values {
 		rest, isFilter := strings.CutPrefix(key, "filter.")
 		for _, suffix := range []string{".clean", ".process"} {
-			if name, isClean := strings.CutSuffix(rest, suffix); isFilter && isClean && command != "" && name != "lfs" {
+			if name, isClean := strings.CutSuffix(rest, suffix); isFilter && isClean && command != "" {
 				names[name] = true
 			}
 		}
 	}
 	return names
+}
+
+// hasFilter reports whether the filter name has any command.
+func (values configuration) hasFilter(name string) bool {
+	prefix := "filter." + name
+	return values[prefix+".clean"] != "" || values[prefix+".process"] != "" || values[prefix+".smudge"] != ""
 }

@@ -11,8 +11,11 @@ import (
 	"gitfleet/client"
 )
 
+// forkPointRef keeps a fork point that the workspace does not reach.
+const forkPointRef = "refs/fork-point/task"
+
 // SelectForkRefs makes input a fork of the last save of a workspace in parent. It sets input.Refs to the workspace's
-// ref and branches, and an empty input.ForkPoint to the parent's, or to its newest ancestor that the workspace has.
+// ref and branches, and an empty input.ForkPoint to the parent's.
 func SelectForkRefs(ctx context.Context, cluster *client.Client, parent, name string, input *api.ForkRequest) error {
 	ref, err := formatRefName(name)
 	if err != nil {
@@ -37,20 +40,51 @@ func SelectForkRefs(ctx context.Context, cluster *client.Client, parent, name st
 		}
 		input.Refs[branchName] = branch.id
 	}
-	if input.ForkPoint == "" {
+	defaultBranch := branchPrefix + repository.DefaultBranch
+	isExplicit := input.ForkPoint != ""
+	if !isExplicit {
 		// The request is invalid if the parent has no fork point.
-		if input.ForkPoint, err = cluster.FindMergeBase(ctx, parent, "", saved.ID); err != nil && client.GetCode(err) != client.CodeInvalid {
+		if input.ForkPoint, err = cluster.GetForkPoint(ctx, parent, saved.ID); err != nil && client.GetCode(err) != client.CodeInvalid {
 			return err
 		}
 	}
-	// A clone need not have the default branch, but a fork does.
-	head := branchPrefix + repository.DefaultBranch
-	if input.Refs[head] = cmp.Or(input.Refs[head], input.ForkPoint); input.Refs[head] == "" {
-		tip, err := cluster.GetCommit(ctx, parent, head)
-		if err != nil {
-			return fmt.Errorf("workspace %s lacks the default branch: %w", name, err)
+	if input.ForkPoint == "" {
+		// The workspace reaches this commit, whereas the tip of the default branch may have the solution.
+		if input.ForkPoint, err = cluster.FindMergeBase(ctx, parent, defaultBranch, saved.ID); err != nil && client.GetCode(err) != client.CodeNotFound {
+			return err
 		}
-		input.Refs[head] = tip.ID
+	} else if base, err := cluster.FindMergeBase(ctx, parent, input.ForkPoint, saved.ID); err != nil {
+		return err
+	} else if base != input.ForkPoint {
+		if !isExplicit {
+			if err := checkAmendment(ctx, cluster, parent, input.ForkPoint, input.Refs[defaultBranch]); err != nil {
+				return fmt.Errorf("workspace %s: %w", name, err)
+			}
+		}
+		input.Refs[forkPointRef] = input.ForkPoint
+	}
+	// A clone need not have the default branch, but a fork does.
+	input.Refs[defaultBranch] = cmp.Or(input.Refs[defaultBranch], input.ForkPoint, m.getHeadCommit())
+	if input.Refs[defaultBranch] == "" {
+		return fmt.Errorf("workspace %s has no commit for the default branch %s: commit, and save again", name, repository.DefaultBranch)
 	}
 	return nil
+}
+
+// checkAmendment returns nil if the history of tip has a rewritten form of forkPoint, which keeps its author and date.
+// Any other commit that the workspace does not reach could be the solution, as in a whole fork with an older task.
+func checkAmendment(ctx context.Context, cluster *client.Client, parent, forkPoint, tip string) error {
+	original, err := cluster.GetCommit(ctx, parent, forkPoint)
+	if err != nil {
+		return err
+	}
+	if tip != "" {
+		for commit, err := range cluster.ListCommitRange(ctx, parent, forkPoint, tip) {
+			if err != nil || commit.Author.FormatHeader() == original.Author.FormatHeader() {
+				return err
+			}
+		}
+	}
+	return fmt.Errorf("its history lacks the fork point %s of %s: name the task's commit with --fork-point, "+
+		"which the fork then keeps", forkPoint, parent)
 }

@@ -13,16 +13,18 @@ import (
 
 const (
 	manifestPrefix = "gitfleet workspace\n\nversion "
-	formatVersion  = "1"
+	formatVersion  = "2"
 	branchPrefix   = "refs/heads/"
 	// detailsFile is the name of the blob with the details, in the tree of the details commit.
-	detailsFile = "details"
-	gitlinkMode = "160000"
+	detailsFile    = "details"
+	gitlinkMode    = "160000"
+	regularMode    = "100644"
+	executableMode = "100755"
 )
 
 var objectIDPattern = regexp.MustCompile(`^([0-9a-f]{40}|[0-9a-f]{64})$`)
 
-// manifest is the message of a workspace commit, whose tree is the working tree.
+// manifest is the message of a workspace commit, whose tree is snapshot.patchTree.
 type manifest struct {
 	// head is a full ref name, which need not be in branches, or the id of a detached HEAD.
 	head string
@@ -32,6 +34,12 @@ type manifest struct {
 	indexCommit string
 	// detailsCommit is empty if there are no details.
 	detailsCommit string
+	// filesCommit has snapshot.filesTree. It is empty if that is the tree of the workspace commit.
+	filesCommit string
+	// shallowCommits is the shallow boundary of the clone.
+	shallowCommits []string
+	// isVersion1 is set for a save that has the content of its LFS files, and no record of its boundary.
+	isVersion1 bool
 }
 
 type branch struct {
@@ -41,6 +49,14 @@ type branch struct {
 }
 
 func (m manifest) isDetached() bool { return !strings.HasPrefix(m.head, "refs/") }
+
+// getHeadCommit returns "" if HEAD is unborn.
+func (m manifest) getHeadCommit() string {
+	if m.isDetached() {
+		return m.head
+	}
+	return m.branches[m.head].id
+}
 
 // listTips returns the distinct commits of HEAD and the branches.
 func (m manifest) listTips() (ids []string) {
@@ -59,6 +75,12 @@ func (m manifest) encode() string {
 	if m.detailsCommit != "" {
 		lines = append(lines, "details "+m.detailsCommit)
 	}
+	if m.filesCommit != "" {
+		lines = append(lines, "files "+m.filesCommit)
+	}
+	for _, id := range m.shallowCommits {
+		lines = append(lines, "shallow "+id)
+	}
 	for _, name := range slices.Sorted(maps.Keys(m.branches)) {
 		branch := m.branches[name]
 		lines = append(lines, strings.TrimSuffix("branch "+name+" "+branch.id+" "+branch.upstream, " "))
@@ -73,8 +95,8 @@ func parseManifest(message string) (manifest, error) {
 		return m, errors.New("the commit was not written by gitfleet workspace save")
 	}
 	version, text, _ := strings.Cut(text, "\n")
-	if version != formatVersion {
-		return m, fmt.Errorf("the format version is %q, and this gitfleet reads %s: upgrade it", version, formatVersion)
+	if m.isVersion1 = version == "1"; !m.isVersion1 && version != formatVersion {
+		return m, fmt.Errorf("the format version is %q, and this gitfleet reads 1 to %s: upgrade it", version, formatVersion)
 	}
 	isID := objectIDPattern.MatchString
 	for _, line := range splitRecords(text, "\n") {
@@ -86,6 +108,10 @@ func parseManifest(message string) (manifest, error) {
 			m.indexCommit = value
 		case key == "details" && isID(value):
 			m.detailsCommit = value
+		case key == "files" && isID(value):
+			m.filesCommit = value
+		case key == "shallow" && isID(value):
+			m.shallowCommits = append(m.shallowCommits, value)
 		case key == "branch" && strings.HasPrefix(value, branchPrefix) && isID(fields[2]):
 			m.branches[value] = branch{id: fields[2], upstream: fields[3]}
 		default:
@@ -104,8 +130,11 @@ const (
 	kindIntentToAdd     = "intent-to-add" // The value is "MODE ID STAGE\tPATH".
 	kindSkipWorktree    = "skip-worktree"
 	kindAssumeUnchanged = "assume-unchanged"
-	kindDirectory       = "directory" // A directory without stored files.
-	kindOmitted         = "omitted"   // The value describes something that is not stored.
+	kindDirectory       = "directory"       // A directory without stored files.
+	kindPointer         = "lfs-pointer"     // The value is an encoded pointerFile.
+	kindBypassedFilter  = "bypassed-filter" // The value is the name of a filter whose files have their content.
+	kindUnsmudged       = "unsmudged"       // A file that a restore does not pass through its filter, such as an LFS pointer.
+	kindOmitted         = "omitted"         // The value describes something that is not stored.
 )
 
 // details maps a kind to its values, which are paths unless the kind says otherwise. It holds what a tree cannot.
@@ -127,12 +156,18 @@ func parseDetails(text string) (details, error) {
 	d := details{}
 	for _, record := range splitRecords(text, "\x00") {
 		kind, value, _ := strings.Cut(record, " ")
-		isValid := kind == kindOmitted
+		isValid := kind == kindOmitted || kind == kindBypassedFilter
 		switch kind {
 		case kindConflict, kindIntentToAdd:
 			isValid = isWorkingTreePath(parseIndexEntry(value).path)
-		case kindSkipWorktree, kindAssumeUnchanged, kindDirectory:
+		case kindSkipWorktree, kindAssumeUnchanged, kindUnsmudged:
 			isValid = isWorkingTreePath(value)
+		case kindPointer:
+			_, isValid = parsePointerFile(value)
+		case kindDirectory:
+			if isValid = filepath.IsLocal(value); !isWorkingTreePath(value) && isValid { // Version 1 recorded a name such as .GIT.
+				kind, value = kindOmitted, fmt.Sprintf("%s %q", invalidNameDescription, value)
+			}
 		}
 		if !isValid {
 			return nil, fmt.Errorf("the details have the invalid record %q", record)
@@ -181,20 +216,24 @@ func (c *clone) writeDetails(d details) (string, error) {
 	return c.writeCommit(tree, "gitfleet workspace details\n")
 }
 
-// readWorkspace reads the manifest and the details of a workspace commit.
-func (c *clone) readWorkspace(commit string) (manifest, details, error) {
+func (c *clone) readManifest(commit string) (manifest, error) {
 	text, err := c.git.run("cat-file", "commit", commit)
 	if err != nil {
-		return manifest{}, nil, err
+		return manifest{}, err
 	}
 	_, message, _ := strings.Cut(text, "\n\n")
-	m, err := parseManifest(message)
-	if err != nil || m.detailsCommit == "" {
-		return m, details{}, err
+	return parseManifest(message)
+}
+
+func (c *clone) readDetails(m manifest) (d details, err error) {
+	text := ""
+	if m.detailsCommit != "" {
+		if text, err = c.git.run("cat-file", "blob", m.detailsCommit+":"+detailsFile); err != nil {
+			return nil, err
+		}
 	}
-	if text, err = c.git.run("cat-file", "blob", m.detailsCommit+":"+detailsFile); err != nil {
-		return m, nil, err
+	if d, err = parseDetails(text); err == nil && m.isVersion1 {
+		d.add(kindBypassedFilter, lfsFilter)
 	}
-	d, err := parseDetails(text)
-	return m, d, err
+	return d, err
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -16,6 +18,10 @@ type gitRunner struct {
 	ctx                  context.Context
 	directory, input     string
 	environment, options []string
+	// inheritedFiles stay open in git.
+	inheritedFiles []*os.File
+	// wasKilled, unless it is nil, is set if a signal ends git.
+	wasKilled *atomic.Bool
 }
 
 func (g gitRunner) withVariables(assignments ...string) gitRunner {
@@ -47,6 +53,7 @@ func (g gitRunner) runWithWarnings(arguments ...string) (output string, warnings
 	var stdout, stderr strings.Builder
 	command := exec.CommandContext(g.ctx, "git", slices.Concat(g.options, arguments)...)
 	command.Dir, command.Env, command.Stdout, command.Stderr = g.directory, g.environment, &stdout, &stderr
+	command.ExtraFiles = g.inheritedFiles
 	if g.input != "" {
 		command.Stdin = strings.NewReader(g.input)
 	}
@@ -54,6 +61,9 @@ func (g gitRunner) runWithWarnings(arguments ...string) (output string, warnings
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = 10 * time.Second
 	if err := command.Run(); err != nil {
+		if g.wasKilled != nil && hasExitCode(err, -1) {
+			g.wasKilled.Store(true)
+		}
 		return "", nil, fmt.Errorf("git %s: %w: %s", arguments[0], err, strings.TrimSpace(stderr.String()))
 	}
 	return strings.TrimSuffix(stdout.String(), "\n"), splitRecords(stderr.String(), "\n"), nil
@@ -79,12 +89,11 @@ func (g gitRunner) listChanges(command string, arguments ...string) (changes []c
 }
 
 // updateIndex runs git update-index with options for paths, unless there are none.
-func (g gitRunner) updateIndex(paths []string, options ...string) (warnings []string, err error) {
+func (g gitRunner) updateIndex(paths []string, options ...string) (err error) {
 	if len(paths) > 0 {
-		arguments := slices.Concat([]string{"update-index"}, options, []string{"-z", "--stdin"})
-		_, warnings, err = g.withInput(joinRecords(paths, "\x00")).runWithWarnings(arguments...)
+		_, err = g.withInput(joinRecords(paths, "\x00")).run(slices.Concat([]string{"update-index"}, options, []string{"-z", "--stdin"})...)
 	}
-	return warnings, err
+	return err
 }
 
 func splitRecords(text, terminator string) []string {

@@ -27,6 +27,11 @@ func listPaths(entries []indexEntry) (paths []string) {
 
 // setIndexEntries adds entries to the index, in place of those with conflicting paths.
 func (g gitRunner) setIndexEntries(entries []indexEntry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	// Git inserts each entry into a sorted array, so any other order takes quadratic time.
+	slices.SortStableFunc(entries, func(a, b indexEntry) int { return strings.Compare(a.path, b.path) })
 	var records []string
 	for _, entry := range entries {
 		records = append(records, entry.mode+" "+entry.id+" "+entry.stage+"\t"+entry.path)
@@ -35,9 +40,56 @@ func (g gitRunner) setIndexEntries(entries []indexEntry) error {
 	return err
 }
 
-// indexCopy is a temporary copy of the clone's index, which commands may change.
+// readIndexEntries maps the paths in an index without conflicts to their entries.
+func (g gitRunner) readIndexEntries() (map[string]indexEntry, error) {
+	records, err := g.listRecords("ls-files", "-z", "--stage")
+	entries := make(map[string]indexEntry, len(records))
+	for _, record := range records {
+		entry := parseIndexEntry(record)
+		entries[entry.path] = entry
+	}
+	return entries, err
+}
+
+func (g gitRunner) listTreeEntries(tree string) (entries []indexEntry, err error) {
+	records, err := g.listRecords("ls-tree", "-r", "-z", tree)
+	for _, record := range records {
+		text, name, _ := strings.Cut(record, "\t")
+		fields := strings.Fields(text) // "MODE TYPE ID"
+		entries = append(entries, indexEntry{mode: fields[0], id: fields[2], stage: "0", path: name})
+	}
+	return entries, err
+}
+
+// copyIndexFile copies source, if that exists. The copy keeps the time, which tells git what to hash again.
+func copyIndexFile(source, target string) error {
+	info, err := os.Stat(source)
+	if isAbsent(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(source) // Git replaces an index instead of modifying it.
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(target, content, 0o666), os.Chtimes(target, info.ModTime(), info.ModTime()))
+}
+
+// forkIndex returns git with a temporary copy of the index at source, or with an empty index if source is empty.
+func (c *clone) forkIndex(git gitRunner, source string) (gitRunner, error) {
+	directory, err := os.MkdirTemp(c.temporaryDirectory, "index")
+	if err != nil {
+		return git, err
+	}
+	path := filepath.Join(directory, "index")
+	return git.withVariables("GIT_INDEX_FILE=" + path), copyIndexFile(source, path)
+}
+
+// indexCopy is a temporary copy of the clone's index at path.
 type indexCopy struct {
 	git     gitRunner
+	path    string
 	entries []indexEntry
 	// details has the conflicts and flags of entries.
 	details details
@@ -45,19 +97,10 @@ type indexCopy struct {
 
 func (c *clone) copyIndex() (*indexCopy, error) {
 	path := filepath.Join(c.temporaryDirectory, "index-copy")
-	// Git replaces an index instead of modifying it. The copy keeps the time, which tells git what to hash again.
-	if info, err := os.Stat(c.indexPath); err == nil {
-		content, err := os.ReadFile(c.indexPath)
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(os.WriteFile(path, content, 0o666), os.Chtimes(path, info.ModTime(), info.ModTime())); err != nil {
-			return nil, err
-		}
-	} else if !isAbsent(err) {
+	if err := copyIndexFile(c.indexPath, path); err != nil {
 		return nil, err
 	}
-	index := &indexCopy{git: c.git.withVariables("GIT_INDEX_FILE=" + path), details: details{}}
+	index := &indexCopy{git: c.git.withVariables("GIT_INDEX_FILE=" + path), path: path, details: details{}}
 	records, err := index.git.listRecords("ls-files", "-z", "--stage", "-v")
 	index.entries = make([]indexEntry, 0, len(records))
 	for _, record := range records {
@@ -78,41 +121,49 @@ func (c *clone) copyIndex() (*indexCopy, error) {
 	return index, err
 }
 
-// clearFlags removes the flags that make git ignore changes from the entries in files.
-func (index *indexCopy) clearFlags(files map[string]bool) error {
+// clearFlags removes the flags in d that make git ignore changes from the entries in files.
+func clearFlags(git gitRunner, d details, files map[string]bool) error {
 	for _, kind := range []string{kindSkipWorktree, kindAssumeUnchanged} {
-		paths := slices.DeleteFunc(slices.Clone(index.details[kind]), func(name string) bool { return !files[name] })
-		if _, err := index.git.updateIndex(paths, "--no-"+kind); err != nil {
+		paths := slices.DeleteFunc(slices.Clone(d[kind]), func(name string) bool { return !files[name] })
+		if err := git.updateIndex(paths, "--no-"+kind); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// writeTree returns the tree of the ordinary entries, and adds the intent-to-add entries to index.details.
-func (index *indexCopy) writeTree() (string, error) {
+// writeIndexCommit returns a commit of the ordinary entries of index, and the details of its intent-to-add entries.
+func (c *clone) writeIndexCommit(index *indexCopy) (commit string, intentsToAdd []string, err error) {
+	git, err := c.forkIndex(index.git, index.path)
+	if err != nil {
+		return "", nil, err
+	}
 	var conflictPaths []string
 	for _, value := range index.details[kindConflict] {
 		conflictPaths = append(conflictPaths, parseIndexEntry(value).path)
 	}
-	if _, err := index.git.updateIndex(conflictPaths, "--force-remove"); err != nil {
-		return "", err
+	if err := git.updateIndex(conflictPaths, "--force-remove"); err != nil {
+		return "", nil, err
 	}
-	tree, err := index.git.run("write-tree", "--missing-ok") // A partial clone lacks blobs that origin has.
+	tree, err := git.run("write-tree", "--missing-ok") // A partial clone lacks blobs that origin has.
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	// The tree lacks exactly the intent-to-add entries.
-	changes, err := index.git.listChanges("diff-index", "--cached", "--ita-visible-in-index", tree)
-	for _, change := range changes {
-		index.details.add(kindIntentToAdd, change.newMode+" "+change.newID+" 0\t"+change.path)
+	changes, err := git.listChanges("diff-index", "--cached", "--ita-visible-in-index", "--ignore-submodules=none", tree)
+	if err != nil {
+		return "", nil, err
 	}
-	return tree, err
+	for _, change := range changes {
+		intentsToAdd = append(intentsToAdd, change.newMode+" "+change.newID+" 0\t"+change.path)
+	}
+	commit, err = c.writeCommit(tree, "gitfleet workspace index\n")
+	return commit, intentsToAdd, err
 }
 
 // buildIndex writes the saved index to a temporary file, and returns its path.
 func (c *clone) buildIndex(indexCommit string, d details) (string, error) {
-	path := c.getNewIndexPath()
+	path := filepath.Join(c.temporaryDirectory, "new-index")
 	git := c.git.withVariables("GIT_INDEX_FILE=" + path)
 	if _, err := git.run("read-tree", indexCommit); err != nil {
 		return "", err
@@ -126,7 +177,7 @@ func (c *clone) buildIndex(indexCommit string, d details) (string, error) {
 		}
 	}
 	for _, kind := range []string{kindSkipWorktree, kindAssumeUnchanged} {
-		if _, err := git.updateIndex(d[kind], "--"+kind); err != nil {
+		if err := git.updateIndex(d[kind], "--"+kind); err != nil {
 			return "", err
 		}
 	}
@@ -157,7 +208,7 @@ func (c *clone) addIntentToAddEntries(git gitRunner, values []string) error {
 		case gitlinkMode: // The nested repository is not stored.
 		case "120000":
 			err = root.Symlink("placeholder", entry.path)
-		case "100755":
+		case executableMode:
 			err = root.WriteFile(entry.path, nil, 0o777)
 		default:
 			err = root.WriteFile(entry.path, nil, 0o666)

@@ -1,19 +1,98 @@
 package workspace
 
 import (
-	"path/filepath"
-	"slices"
+	"crypto/sha1"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"strings"
+
+	"gitfleet/internal/git/lfs"
 )
 
-// uploadLFSObjects precedes the push of commits, which origin rejects if it requires LFS objects and lacks one.
-// Otherwise a failure is only an omission, which it returns.
-func (c *clone) uploadLFSObjects(commits []string) (omissions []string) {
-	if !containsFile(filepath.Join(c.commonDirectory, "lfs", "objects")) {
-		return nil
+// uploadLFSObjects lets git-lfs upload the objects to which commit and its history point. It precedes the push, which
+// origin rejects if it requires LFS objects and lacks one. The result is false if git-lfs is installed and fails.
+// Unless allowsIncomplete is set, it fails for an object that neither the clone nor origin has.
+func (c *clone) uploadLFSObjects(commit string, allowsIncomplete bool) bool {
+	git := c.git.withSettings(fmt.Sprint("lfs.allowincompletepush=", allowsIncomplete), "lfs.locksverify=false")
+	if _, err := git.run("lfs", "push", "origin", commit); err == nil {
+		return true
 	}
-	git := c.git.withSettings("lfs.allowincompletepush=false", "lfs.locksverify=false")
-	if _, err := git.run(slices.Concat([]string{"lfs", "push", "origin"}, commits)...); err != nil {
-		return []string{"the Git LFS objects of commits and of the index, because git lfs push failed; the LFS files in the working tree are stored with their content"}
+	values, _ := c.getConfiguration() // The save has read it.
+	_, err := git.run("lfs", "version")
+	return err != nil && !values.hasFilter(lfsFilter)
+}
+
+// readLFSPointer returns the content of the file at path if that is an LFS pointer, and otherwise "".
+func readLFSPointer(path string) string {
+	info, err := os.Lstat(path)
+	if err != nil || !info.Mode().IsRegular() || info.Size() < lfs.MinPointerBytes || info.Size() > lfs.MaxPointerBytes {
+		return ""
 	}
-	return nil
+	content, _ := os.ReadFile(path) // Git reports an unreadable file.
+	if _, isPointer := lfs.ParsePointer(content); !isPointer {
+		return ""
+	}
+	return string(content)
+}
+
+// computeBlobID returns the id of a blob with content, and does not store it.
+func (c *clone) computeBlobID(content string) string {
+	blob := fmt.Appendf(nil, "blob %d\x00%s", len(content), content)
+	if c.objectFormat == "sha256" {
+		return fmt.Sprintf("%x", sha256.Sum256(blob))
+	}
+	return fmt.Sprintf("%x", sha1.Sum(blob))
+}
+
+// pointerFile is a file whose content is an LFS pointer that git-lfs has not written, as in an unpacked source
+// archive. Its object may exist nowhere, and origin may reject such a blob, so the details hold its content.
+type pointerFile struct{ mode, content, path string }
+
+func (f pointerFile) encode() string {
+	return f.mode + " " + hex.EncodeToString([]byte(f.content)) + "\t" + f.path
+}
+
+func parsePointerFile(value string) (f pointerFile, isValid bool) {
+	value, f.path, _ = strings.Cut(value, "\t")
+	f.mode, value, _ = strings.Cut(value, " ")
+	content, err := hex.DecodeString(value)
+	f.content = string(content)
+	return f, err == nil && (f.mode == regularMode || f.mode == executableMode) && isWorkingTreePath(f.path)
+}
+
+func listPointerPaths(d details) (paths []string) {
+	for _, value := range d[kindPointer] {
+		file, _ := parsePointerFile(value)
+		paths = append(paths, file.path)
+	}
+	return paths
+}
+
+// addPointerFiles returns the tree of commit with the pointer files of d.
+func (c *clone) addPointerFiles(commit string, d details) (tree string, err error) {
+	if len(d[kindPointer]) == 0 {
+		return commit, nil
+	}
+	git, err := c.forkIndex(c.privateGit, "")
+	if err != nil {
+		return "", err
+	}
+	if _, err := git.run("read-tree", commit); err != nil {
+		return "", err
+	}
+	var entries []indexEntry
+	for _, value := range d[kindPointer] {
+		file, _ := parsePointerFile(value)
+		id, err := git.withInput(file.content).run("hash-object", "-w", "--stdin")
+		if err != nil {
+			return "", err
+		}
+		entries = append(entries, indexEntry{mode: file.mode, id: id, stage: "0", path: file.path})
+	}
+	if err := git.setIndexEntries(entries); err != nil {
+		return "", err
+	}
+	return git.run("write-tree")
 }

@@ -11,12 +11,18 @@ import (
 	"sync"
 )
 
-// listing is the content of the working tree, without what is untracked and ignored. git ls-files --others would omit
-// empty directories and special files silently, and reads one directory at a time.
+// listing is the content of the working tree. A file is in it only if git lists it as tracked or as untracked and not
+// ignored. A walk of the directories adds what git does not report: types, empty directories and omissions.
 type listing struct {
-	// files has the regular files and symbolic links.
-	files map[string]bool
-	// details has the directories without such files, and the omissions.
+	// files has the regular files and symbolic links, and symlinks only the latter.
+	files, symlinks map[string]bool
+	// submodules has the gitlinks of the index whose directory exists.
+	submodules []string
+	// ignoredPaths has the ignored files and directories, and those of the protection list that still exist.
+	ignoredPaths []string
+	// unreadablePaths has the files and directories that this process cannot read.
+	unreadablePaths map[string]bool
+	// details has the directories without files, and the omissions.
 	details details
 }
 
@@ -29,28 +35,40 @@ type lister struct {
 	// trackedModes maps the paths in the index to their modes. isTrackedDirectory has their parents.
 	trackedModes       map[string]string
 	isTrackedDirectory map[string]bool
+	// isUntrackedFile has the output of git ls-files --others, and isUntrackedDirectory the parents.
+	isUntrackedFile, isUntrackedDirectory map[string]bool
+	// isProtected is the protection list.
+	isProtected map[string]bool
 	// directories have been visited, and pendingDirectories are the next level.
 	directories, pendingDirectories []string
-	// untrackedTypes has the entries that have not been compared with the ignore rules yet.
-	untrackedTypes map[string]fs.FileMode
+	// unlistedTypes has the directories and special files about which git ls-files says nothing.
+	unlistedTypes map[string]fs.FileMode
 }
 
-func (c *clone) listWorkingTree(entries []indexEntry) (listing, error) {
+func (c *clone) listWorkingTree(entries []indexEntry, untrackedPaths []string, isProtected map[string]bool) (listing, error) {
 	l := &lister{
-		clone: c, listing: listing{files: make(map[string]bool, len(entries)), details: details{}},
+		clone: c, gitDirectoryName: c.findGitDirectory(), isProtected: isProtected,
+		listing: listing{
+			files: make(map[string]bool, len(entries)), symlinks: map[string]bool{}, unreadablePaths: map[string]bool{}, details: details{},
+		},
 		trackedModes: make(map[string]string, len(entries)), isTrackedDirectory: map[string]bool{},
-		pendingDirectories: []string{"."}, untrackedTypes: map[string]fs.FileMode{},
-		gitDirectoryName: c.findGitDirectory(),
+		isUntrackedFile: map[string]bool{}, isUntrackedDirectory: map[string]bool{},
+		pendingDirectories: []string{"."}, unlistedTypes: map[string]fs.FileMode{},
 	}
 	for _, entry := range entries {
 		l.trackedModes[entry.path] = entry.mode
 		addParents(l.isTrackedDirectory, entry.path)
 	}
+	for _, name := range untrackedPaths {
+		name, isRepository := strings.CutSuffix(name, "/")
+		l.isUntrackedFile[name] = !isRepository
+		addParents(l.isUntrackedDirectory, name)
+	}
 	for len(l.pendingDirectories) > 0 {
-		for len(l.pendingDirectories) > 0 { // All tracked directories share one git check-ignore.
+		for len(l.pendingDirectories) > 0 { // All listed directories share one git check-ignore.
 			l.readPendingDirectories()
 		}
-		if err := l.addUntrackedEntries(); err != nil {
+		if err := l.addUnlistedEntries(); err != nil {
 			return listing{}, err
 		}
 	}
@@ -60,7 +78,6 @@ func (c *clone) listWorkingTree(entries []indexEntry) (listing, error) {
 	}
 	l.details.add(kindDirectory, slices.DeleteFunc(l.directories, func(name string) bool { return hasFiles[name] })...)
 	slices.Sort(l.details[kindDirectory])
-	slices.Sort(l.details[kindOmitted])
 	return l.listing, nil
 }
 
@@ -70,7 +87,17 @@ func addParents(directories map[string]bool, name string) {
 	}
 }
 
-func (l *lister) omit(description, name string) {
+// hasPathOrParent reports whether paths has name or a directory above it.
+func hasPathOrParent(paths map[string]bool, name string) bool {
+	for ; len(paths) > 0 && name != "."; name = path.Dir(name) {
+		if paths[name] {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *listing) omit(description, name string) {
 	l.details.add(kindOmitted, fmt.Sprintf("%s %q", description, name))
 }
 
@@ -92,6 +119,7 @@ func (l *lister) readPendingDirectories() {
 		if errs[i] == nil {
 			l.addDirectory(name, entries[i])
 		} else if !isAbsent(errs[i]) {
+			l.unreadablePaths[name] = true
 			l.omit("the unreadable directory", name)
 		}
 	}
@@ -102,11 +130,11 @@ func (l *lister) addDirectory(directory string, entries []fs.DirEntry) {
 		if len(entries) > 0 {
 			l.omit("the content of the submodule", directory)
 		}
-		l.directories = append(l.directories, directory)
+		l.directories, l.submodules = append(l.directories, directory), append(l.submodules, directory)
 		return
 	}
 	if index := slices.IndexFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == ".git" }); index >= 0 {
-		if directory != "." && !l.isTrackedDirectory[directory] {
+		if directory != "." && !l.isTrackedDirectory[directory] && !l.isUntrackedDirectory[directory] {
 			l.omit("the nested repository", directory)
 			return
 		} else if directory != "." {
@@ -116,19 +144,38 @@ func (l *lister) addDirectory(directory string, entries []fs.DirEntry) {
 	}
 	l.directories = append(l.directories, directory)
 	for _, entry := range entries {
-		name := path.Join(directory, entry.Name())
-		if name == l.gitDirectoryName {
-			continue
+		if name := path.Join(directory, entry.Name()); name != l.gitDirectoryName {
+			l.classifyEntry(name, entry.Type())
 		}
-		isTracked := l.trackedModes[name] != ""
-		if entry.IsDir() {
-			isTracked = l.isTrackedDirectory[name] || l.trackedModes[name] == gitlinkMode
-		}
-		if isTracked {
-			l.addEntry(name, entry.Type())
-		} else {
-			l.untrackedTypes[name] = entry.Type()
-		}
+	}
+}
+
+func (l *lister) classifyEntry(name string, fileType fs.FileMode) {
+	isTracked, isUntracked := l.trackedModes[name] != "", l.isUntrackedFile[name]
+	if fileType.IsDir() {
+		isTracked, isUntracked = l.isTrackedDirectory[name] || l.trackedModes[name] == gitlinkMode, l.isUntrackedDirectory[name]
+	}
+	switch {
+	case isTracked:
+		l.addEntry(name, fileType)
+	case isUntracked:
+		l.addUntrackedEntry(name, fileType)
+	case fileType.IsRegular() || fileType == fs.ModeSymlink:
+		l.ignoredPaths = append(l.ignoredPaths, name)
+	default:
+		l.unlistedTypes[name] = fileType
+	}
+}
+
+func (l *lister) addUntrackedEntry(name string, fileType fs.FileMode) {
+	switch {
+	case hasPathOrParent(l.isProtected, name):
+		l.ignoredPaths = append(l.ignoredPaths, name)
+		l.details.add(kindOmitted, fmt.Sprintf("%q, which was ignored before a restore; git add includes it", name))
+	case !isWorkingTreePath(name):
+		l.omit(invalidNameDescription, name)
+	default:
+		l.addEntry(name, fileType)
 	}
 }
 
@@ -136,33 +183,38 @@ func (l *lister) addEntry(name string, fileType fs.FileMode) {
 	switch {
 	case fileType.IsDir():
 		l.pendingDirectories = append(l.pendingDirectories, name)
-	case fileType.IsRegular() || fileType == fs.ModeSymlink:
+	case fileType.IsRegular():
 		l.files[name] = true
+	case fileType == fs.ModeSymlink:
+		l.files[name], l.symlinks[name] = true, true
 	default:
 		l.omit("the socket, pipe or device", name)
 	}
 }
 
-// addUntrackedEntries adds those of l.untrackedTypes that are not ignored.
-func (l *lister) addUntrackedEntries() error {
-	if len(l.untrackedTypes) == 0 {
+// addUnlistedEntries adds those of l.unlistedTypes that are not ignored.
+func (l *lister) addUnlistedEntries() error {
+	if len(l.unlistedTypes) == 0 {
 		return nil
 	}
 	var paths []string
-	for name := range l.untrackedTypes {
+	for name := range l.unlistedTypes {
 		paths = append(paths, "./"+name) // The prefix keeps git from interpreting a leading colon.
 	}
 	slices.Sort(paths) // Git then reads each .gitignore once.
-	ignored, err := l.git.withInput(joinRecords(paths, "\x00")).listRecords("check-ignore", "-z", "--stdin", "--no-index")
+	// With --no-index, git would miss the .gitignore files that a sparse checkout has only in the index.
+	ignored, err := l.git.withInput(joinRecords(paths, "\x00")).listRecords("check-ignore", "-z", "--stdin")
 	if err != nil && !hasExitCode(err, 1) { // Exit code 1 means that no path is ignored.
 		return err
 	}
 	for _, name := range ignored {
-		delete(l.untrackedTypes, strings.TrimPrefix(name, "./"))
+		name = strings.TrimPrefix(name, "./")
+		l.ignoredPaths = append(l.ignoredPaths, name)
+		delete(l.unlistedTypes, name)
 	}
-	for name, fileType := range l.untrackedTypes {
-		l.addEntry(name, fileType)
+	for name, fileType := range l.unlistedTypes {
+		l.addUntrackedEntry(name, fileType)
 	}
-	clear(l.untrackedTypes)
+	clear(l.unlistedTypes)
 	return nil
 }

@@ -2,11 +2,11 @@ package workspace
 
 import (
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -76,31 +76,24 @@ func (c *clone) listRepositoryOmissions(refs *localRefs) ([]string, error) {
 	remoteIDs, err := c.listRemoteRefs()
 	maps.DeleteFunc(localIDs, func(name, id string) bool { return remoteIDs[name] == id })
 	if len(localIDs) > 0 {
-		omissions = append(omissions, "refs that origin lacks: "+formatNames(slices.Sorted(maps.Keys(localIDs))))
+		omissions = append(omissions, "refs that origin lacks: "+formatAllNames(slices.Sorted(maps.Keys(localIDs))))
 	}
 	return omissions, err
 }
 
-// containsFile reports whether there is anything but directories below directory.
-func containsFile(directory string) (found bool) {
-	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error { // The callback never fails.
-		if found = err == nil && !entry.IsDir(); found {
-			return fs.SkipAll
-		}
-		return nil
-	})
-	return found
+func formatAllNames(names []string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = strconv.Quote(name)
+	}
+	return strings.Join(quoted, ", ")
 }
 
 // formatNames quotes the first few names, and counts the others.
 func formatNames(names []string) string {
 	const maxCount = 5
-	var quoted []string
-	for _, name := range names[:min(len(names), maxCount)] {
-		quoted = append(quoted, fmt.Sprintf("%q", name))
+	if len(names) <= maxCount {
+		return formatAllNames(names)
 	}
-	if len(names) > maxCount {
-		quoted = append(quoted, fmt.Sprintf("and %d more", len(names)-maxCount))
-	}
-	return strings.Join(quoted, ", ")
+	return fmt.Sprintf("%s, and %d more", formatAllNames(names[:maxCount]), len(names)-maxCount)
 }

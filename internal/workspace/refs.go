@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -17,11 +18,13 @@ type localRefs struct {
 }
 
 func (c *clone) readRefs() (*localRefs, error) {
-	output, warnings, err := c.git.runWithWarnings("for-each-ref", "--format=%(refname)%00%(objectname)%00%(HEAD)%00"+
+	output, warnings, err := c.git.withVariables("LC_ALL=C").runWithWarnings("for-each-ref", "--format=%(refname)%00%(objectname)%00%(HEAD)%00"+
 		"%(symref)%00%(worktreepath)%00")
 	if err != nil {
 		return nil, err
 	}
+	// Other lines are traces.
+	warnings = slices.DeleteFunc(warnings, func(line string) bool { return !strings.HasPrefix(line, "warning: ") })
 	values, err := c.getConfiguration()
 	if err != nil {
 		return nil, err

@@ -49,6 +49,23 @@ func fetchObjects(git gitRunner, ids []string, options ...string) error {
 	return err
 }
 
+// fetchCommits is fetchObjects that tells origin of the last known tip and of presentIDs, which no ref may reach.
+func (c *clone) fetchCommits(git gitRunner, ids []string, presentIDs ...string) error {
+	const maxNegotiationTips = 64 // They are arguments, and only reduce the download.
+	presentIDs = slices.Clone(presentIDs[:min(len(presentIDs), maxNegotiationTips)])
+	if knownTip := c.readKnownTip(); knownTip != "" {
+		presentIDs = append(presentIDs, knownTip)
+	}
+	var options []string
+	for _, id := range presentIDs {
+		options = append(options, "--negotiation-tip="+id)
+	}
+	if len(options) > 0 {
+		options = append(options, "--negotiation-tip=refs/*")
+	}
+	return fetchObjects(git, ids, options...)
+}
+
 // fetchTip fetches the commit of c.ref in origin. It returns "" if the ref does not exist.
 func (c *clone) fetchTip() (string, error) {
 	ids, err := c.listRemoteRefs()
@@ -56,15 +73,7 @@ func (c *clone) fetchTip() (string, error) {
 	if err != nil || tip == "" {
 		return "", err
 	}
-	var options []string
-	if knownTip := c.readKnownTip(); knownTip != "" {
-		options = []string{"--negotiation-tip=" + knownTip, "--negotiation-tip=refs/*"}
-	}
-	if err := fetchObjects(c.git, []string{tip}, options...); err != nil {
-		return "", err
-	}
-	c.writeKnownTip(tip)
-	return tip, nil
+	return tip, c.fetchCommits(c.git, []string{tip})
 }
 
 // fetchMissingFiles completes the tree of commit in a partial clone, since the private Git directory has no remote.

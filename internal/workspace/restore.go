@@ -1,14 +1,15 @@
 package workspace
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 )
 
 // ErrLocalWork is wrapped by the error of a restore that needs force. Such a restore has changed nothing.
@@ -22,17 +23,8 @@ func Restore(ctx context.Context, options Options, force bool) (*Result, error) 
 		return nil, err
 	}
 	defer c.close()
-	commit, err := c.fetchTip()
-	if err != nil {
-		return nil, err
-	} else if commit == "" {
-		return nil, fmt.Errorf("origin has no workspace %q: %s does not exist", options.Name, c.ref)
-	}
-	r := &restoration{clone: c, commit: commit}
-	if r.saved, r.savedDetails, err = c.readWorkspace(commit); err != nil {
-		return nil, fmt.Errorf("read %s at %s: %w", c.ref, commit, err)
-	}
-	if err := c.fetchMissingFiles(commit); err != nil {
+	r := &restoration{clone: c}
+	if err := r.readWorkspace(options.Name); err != nil {
 		return nil, err
 	}
 	if err := r.readCurrentState(); err != nil {
@@ -44,9 +36,12 @@ func Restore(ctx context.Context, options Options, force bool) (*Result, error) 
 	if err := r.checkGitDirectory(); err != nil {
 		return nil, err
 	}
+	if err := r.findObstacles(); err != nil {
+		return nil, err
+	}
 	if !force {
 		for _, check := range []func() error{
-			r.checkOperations, r.checkStatus, r.checkCommits, r.checkUnscannedFiles, r.checkFilteredFiles,
+			r.checkOperations, r.checkStatus, r.checkCommits, r.checkObstacles, r.checkFilteredFiles,
 		} {
 			if err := check(); err != nil {
 				return nil, err
@@ -56,7 +51,10 @@ func Restore(ctx context.Context, options Options, force bool) (*Result, error) 
 	if err := r.apply(); err != nil {
 		return nil, err
 	}
-	return c.newResult(commit, r.savedDetails), nil
+	c.writeKnownTip(r.commit)
+	result := c.newResult(r.commit, r.savedDetails)
+	result.Warnings = r.warnings
+	return result, nil
 }
 
 // restoration is the state of one restore.
@@ -66,11 +64,44 @@ type restoration struct {
 	commit       string
 	saved        manifest
 	savedDetails details
+	// savedTree is the tree or commit to check out, and savedFiles its entries.
+	savedTree  string
+	savedFiles []indexEntry
 	// The clone before the restore.
 	refs       *localRefs
 	index      *indexCopy
 	files      *workingTree
 	operations []operation
+	obstacles  []string
+	// The shallow commits of the clone before and after the restore, in order.
+	oldBoundary, newBoundary []string
+	warnings                 []string
+}
+
+// readWorkspace fetches and reads the last save of the workspace name.
+func (r *restoration) readWorkspace(name string) error {
+	remoteIDs, err := r.listRemoteRefs()
+	if err != nil {
+		return err
+	}
+	if r.commit = remoteIDs[r.ref]; r.commit == "" {
+		return fmt.Errorf("origin has no workspace %q: %s does not exist", name, r.ref)
+	}
+	if err := r.fetchWorkspace(remoteIDs); err != nil {
+		return err
+	}
+	if r.savedDetails, err = r.readDetails(r.saved); err != nil {
+		return fmt.Errorf("read %s at %s: %w", r.ref, r.commit, err)
+	}
+	filesCommit := cmp.Or(r.saved.filesCommit, r.commit)
+	if err := r.fetchMissingFiles(filesCommit); err != nil {
+		return err
+	}
+	if r.savedTree, err = r.addPointerFiles(filesCommit, r.savedDetails); err != nil {
+		return err
+	}
+	r.savedFiles, err = r.privateGit.listTreeEntries(r.savedTree)
+	return err
 }
 
 func (r *restoration) readCurrentState() (err error) {
@@ -80,10 +111,13 @@ func (r *restoration) readCurrentState() (err error) {
 	if r.operations, err = r.listOperations(); err != nil {
 		return err
 	}
-	r.files, err = r.scanWorkingTree(func() (_ *indexCopy, err error) {
-		r.index, err = r.copyIndex()
-		return r.index, err
-	})
+	if r.index, err = r.copyIndex(); err != nil {
+		return err
+	}
+	values, err := r.getConfiguration()
+	if err == nil {
+		r.files, err = r.scanWorkingTree(r.index, values.listFilters())
+	}
 	return err
 }
 
@@ -93,13 +127,13 @@ func (r *restoration) checkGitDirectory() error {
 	if gitDirectory == "" {
 		return nil
 	}
-	files, err := r.privateGit.listRecords("ls-tree", "-r", "-z", "--name-only", r.commit)
+	files := listPaths(r.savedFiles)
 	for i, name := range slices.Concat(files, r.savedDetails[kindDirectory]) {
 		if name = filepath.Clean(name); isWithin(name, gitDirectory) || i < len(files) && isWithin(gitDirectory, name) {
 			return fmt.Errorf("the saved path %q conflicts with the Git directory %q of this clone", name, gitDirectory)
 		}
 	}
-	return err
+	return nil
 }
 
 func (r *restoration) checkOperations() error {
@@ -111,17 +145,16 @@ func (r *restoration) checkOperations() error {
 
 // checkStatus refuses staged, unstaged and untracked changes, including those that a flag in the index hides.
 func (r *restoration) checkStatus() error {
-	if err := r.index.clearFlags(r.files.files); err != nil {
+	if err := clearFlags(r.index.git, r.index.details, r.files.files); err != nil {
 		return err
 	}
-	gitDirectory := r.findGitDirectory()
 	records, err := r.index.git.listRecords("status", "--porcelain", "-z", "--no-renames", "--untracked-files=all",
 		"--ignore-submodules=dirty")
 	var paths []string
 	for _, record := range records {
-		// A restore changes neither a nested repository, which ends with a slash, nor a submodule's checkout.
+		// A restore deletes only scanned files, so not a nested repository or a submodule's checkout.
 		state, name := record[:2], record[3:]
-		if !strings.HasSuffix(name, "/") && !isWithin(name, gitDirectory) && (state != " M" || r.files.files[name]) {
+		if state != "??" && state != " M" || r.files.files[name] {
 			paths = append(paths, name)
 		}
 	}
@@ -137,8 +170,11 @@ func (r *restoration) checkCommits() error {
 	for name := range r.refs.otherWorktrees {
 		revisions = append(revisions, "^"+r.refs.branches[name].id)
 	}
-	git := r.git.withInput(joinRecords(revisions, "\n"))
-	lostCommit, err := git.run("rev-list", "--max-count=1", "--topo-order", "--stdin", "--not", "--remotes", "--tags")
+	git, err := r.withBoundary(r.newBoundary...)
+	if err != nil {
+		return err
+	}
+	lostCommit, err := git.withInput(joinRecords(revisions, "\n")).run("rev-list", "--max-count=1", "--topo-order", "--stdin", "--not", "--remotes", "--tags")
 	if err != nil || lostCommit == "" {
 		return err
 	}
@@ -151,55 +187,27 @@ func (r *restoration) checkCommits() error {
 	return fmt.Errorf("%w: commit %s of %s is neither pushed nor saved in the workspace", ErrLocalWork, lostCommit, holder)
 }
 
-// checkUnscannedFiles refuses to overwrite what the scan omitted, such as an ignored file or a nested repository.
-func (r *restoration) checkUnscannedFiles() error {
-	newFiles, err := r.privateGit.listRecords("diff-tree", "-r", "-z", "--name-only", "--diff-filter=A", r.files.tree, r.commit)
-	if err != nil {
-		return err
-	}
-	checkPath := func(name string) error {
-		if name != "" && !r.files.files[name] {
-			return fmt.Errorf("%w: it would overwrite %q, which is ignored or in a nested repository", ErrLocalWork, name)
-		}
-		return nil
-	}
-	for i, name := range slices.Concat(newFiles, r.savedDetails[kindDirectory]) {
-		found, err := r.findNonDirectory(name)
-		if err := errors.Join(err, checkPath(found)); err != nil {
-			return err
-		}
-		if found != "" || i >= len(newFiles) {
-			continue
-		}
-		// The new file may replace a directory.
-		err = filepath.WalkDir(r.getPath(name), func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
-			}
-			return checkPath(strings.TrimPrefix(path, r.root+"/"))
-		})
-		if err != nil && !isAbsent(err) {
-			return err
-		}
+func (r *restoration) checkObstacles() error {
+	if len(r.obstacles) > 0 {
+		return fmt.Errorf("%w: it would replace %s, which are ignored or in a nested repository", ErrLocalWork, formatNames(r.obstacles))
 	}
 	return nil
 }
 
 // checkFilteredFiles refuses to replace a file that git considers unchanged but that a checkout would not reproduce,
-// such as a notebook whose output a filter removes.
+// such as a notebook whose output a filter removes. The filter of Git LFS removes nothing.
 func (r *restoration) checkFilteredFiles() error {
-	changes, err := r.privateGit.listChanges("diff-tree", "--diff-filter=DMT", r.files.tree, r.commit)
-	if err != nil {
-		return err
-	}
-	replacedIDs := map[string]string{}
-	for _, change := range changes {
-		replacedIDs[change.path] = change.oldID
+	savedIDs := make(map[string]string, len(r.savedFiles))
+	for _, entry := range r.savedFiles {
+		savedIDs[entry.path] = entry.id
 	}
 	var paths []string
 	for _, entry := range r.index.entries {
-		if id := replacedIDs[entry.path]; id != "" && id != entry.id {
-			paths = append(paths, entry.path)
+		name := entry.path
+		raw, isRaw := r.files.rawEntries[name]
+		isReproducible := isRaw && (raw.id == entry.id || raw.id == savedIDs[name]) || !isRaw && r.files.attributes[name].filter == lfsFilter
+		if r.files.files[name] && !r.files.symlinks[name] && !isReproducible {
+			paths = append(paths, name)
 		}
 	}
 	if len(paths) == 0 {
@@ -211,49 +219,63 @@ func (r *restoration) checkFilteredFiles() error {
 	if _, err := git.run("checkout-index", "--prefix="+directory+"/", "-z", "--stdin"); err != nil {
 		return err
 	}
-	// Hash the checkout with an index of its own. Its files then have the ids in the scanned tree, unless they differ.
-	git = r.privateGit.withVariables("GIT_WORK_TREE="+directory, "GIT_INDEX_FILE="+directory+".index")
-	git.directory = directory
-	if _, err := git.updateIndex(paths, "--add"); err != nil {
-		return err
-	}
-	changes, err = git.listChanges("diff-index", "--cached", "--diff-filter=MT", r.files.tree)
-	for _, change := range changes {
-		if change.oldID != change.newID {
-			return fmt.Errorf("%w: a filter hides changes in %q", ErrLocalWork, change.path)
+	for _, name := range paths {
+		expected, expectedErr := computeChecksum(filepath.Join(directory, name))
+		actual, actualErr := computeChecksum(r.getPath(name))
+		if err := errors.Join(expectedErr, actualErr); err != nil {
+			return err
+		}
+		if actual != expected {
+			return fmt.Errorf("%w: a filter hides changes in %q", ErrLocalWork, name)
 		}
 	}
-	return err
+	return nil
 }
 
-// apply changes the clone. It needs no network after its first change.
+func computeChecksum(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, file)
+	return string(hash.Sum(nil)), err
+}
+
+// apply changes the clone. After its first change, only smudge filters need the network.
 func (r *restoration) apply() error {
 	newIndexPath, err := r.buildIndex(r.saved.indexCommit, r.savedDetails)
 	if err != nil {
 		return err
 	}
+	unlock, err := r.lockIndex()
+	if err != nil {
+		return err
+	}
+	for _, step := range []func() error{
+		func() error { return r.writeProtectionList(r.files.ignoredPaths) },
+		r.writeBoundary, r.quitOperations, r.moveObstacles, r.checkOut, r.applySmudgeFilters,
+		func() error { return r.writeRefs(r.refs, r.saved) },
+		func() error {
+			// The refresh only spares later commands the hashing. It fails if a required filter is not installed.
+			_, _ = r.git.withVariables("GIT_INDEX_FILE="+newIndexPath).run("update-index", "-q", "--unmerged", "--refresh")
+			return os.Rename(newIndexPath, r.indexPath)
+		},
+		r.reduceProtectionList,
+	} {
+		if err := step(); err != nil {
+			return errors.Join(fmt.Errorf("the restore is incomplete, so repeat it with --force: %w", err), unlock())
+		}
+	}
+	return unlock()
+}
+
+func (r *restoration) quitOperations() error {
 	for _, operation := range r.operations {
-		if _, err := r.git.run(operation.quitArguments...); err != nil {
+		if _, err := r.index.git.run(operation.quitArguments...); err != nil {
 			return err
 		}
 	}
-	lockPath := r.indexPath + ".lock"
-	if err := os.Link(newIndexPath, lockPath); err != nil { // As in git, the new index is the lock.
-		return fmt.Errorf("lock the index, which another git process may be using: %w", err)
-	}
-	if err = r.checkOut(r.files, r.commit, r.savedDetails[kindDirectory]); err == nil {
-		err = r.applySmudgeFilters()
-	}
-	if err == nil {
-		err = r.writeRefs(r.refs, r.saved)
-	}
-	if err == nil {
-		err = os.Rename(lockPath, r.indexPath)
-	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("the restore is incomplete, so repeat it with --force: %w", err), os.Remove(lockPath))
-	}
-	// The refresh only spares later commands the hashing. It fails if a required filter is not installed.
-	_, _ = r.git.run("update-index", "-q", "--unmerged", "--refresh")
 	return nil
 }

@@ -49,6 +49,9 @@ var (
 
 // TestMain lowers the default of -rapid.checks, because each round trip starts hundreds of processes.
 func TestMain(m *testing.M) {
+	if name := os.Getenv(commandVariable); name != "" {
+		os.Exit(runCommand(name))
+	}
 	if err := flag.Set("rapid.checks", "15"); err != nil {
 		panic(err)
 	}
@@ -56,11 +59,11 @@ func TestMain(m *testing.M) {
 }
 
 // changeRandomly runs a few scripts. The shell function create makes $P available for a new file.
-func (s sandbox) changeRandomly(t *rapid.T, label string) {
+func (s sandbox) changeRandomly(t *rapid.T, label string, scripts, paths []string) {
 	const prologue = `create() { top=./${P%%/*}; test -d "$top" || rm -f "$top"; mkdir -p "$(dirname "./$P")"; rm -rf "./$P"; }; `
 	for step := range rapid.IntRange(1, 10).Draw(t, "count") {
-		_, _ = s.tryRun(prologue+rapid.SampledFrom(randomScripts).Draw(t, "script"), "GIT_LITERAL_PATHSPECS=1",
-			"P="+rapid.SampledFrom(randomPaths).Draw(t, "path"), "B="+rapid.SampledFrom(randomBranches).Draw(t, "branch"),
+		_, _ = s.tryRun(prologue+rapid.SampledFrom(scripts).Draw(t, "script"), "GIT_LITERAL_PATHSPECS=1",
+			"P="+rapid.SampledFrom(paths).Draw(t, "path"), "B="+rapid.SampledFrom(randomBranches).Draw(t, "branch"),
 			fmt.Sprintf("N=%s-%d", label, step))
 	}
 }
@@ -77,14 +80,14 @@ func TestRestore_recreatesRandomWorkspaces(t *testing.T) {
 		options := rapid.SampledFrom([]string{"", "--depth=1", "--filter=blob:none", "-c core.autocrlf=true"}).Draw(t, "options")
 		first, second := origin.clone(options), origin.clone(options)
 
-		first.changeRandomly(t, "first")
+		first.changeRandomly(t, "first", randomScripts, randomPaths)
 		firstSave := first.save()
 		second.requireRestore(first, false)
 
-		second.changeRandomly(t, "second")
+		second.changeRandomly(t, "second", randomScripts, randomPaths)
 		secondSave := second.save()
 		require.Equal(t, firstSave.Commit, origin.run("git rev-parse "+secondSave.Ref+"^"))
-		first.changeRandomly(t, "discarded")
+		first.changeRandomly(t, "discarded", randomScripts, randomPaths)
 		first.requireRestore(second, true)
 	})
 }
@@ -97,6 +100,7 @@ func TestFormat_survivesEncoding(t *testing.T) {
 		expected := manifest{
 			head: rapid.OneOf(id, name).Draw(t, "head"), indexCommit: id.Draw(t, "index"),
 			detailsCommit: rapid.OneOf(id, rapid.Just("")).Draw(t, "details"),
+			filesCommit:   rapid.OneOf(id, rapid.Just("")).Draw(t, "files"), shallowCommits: rapid.SliceOfN(id, 1, 3).Draw(t, "shallow"),
 			branches: rapid.MapOf(name, rapid.Custom(func(t *rapid.T) branch {
 				return branch{id.Draw(t, "id"), rapid.OneOf(name, rapid.Just("")).Draw(t, "upstream")}
 			})).Draw(t, "branches"),
@@ -118,7 +122,7 @@ func TestFormat_refusesInvalidInput(t *testing.T) {
 	valid := manifest{head: id, indexCommit: id}.encode()
 	for message, expectedError := range map[string]string{
 		"An ordinary commit": "not written by",
-		strings.Replace(valid, "version 1", "version 2", 1): "upgrade",
+		strings.Replace(valid, "version 2", "version 3", 1): "upgrade",
 		valid + "branch refs/tags/v1 " + id:                 "invalid line",
 		valid + "details --option":                          "invalid line",
 		manifestPrefix + "1\nhead " + id:                    "lacks",
@@ -126,7 +130,8 @@ func TestFormat_refusesInvalidInput(t *testing.T) {
 		_, err := parseManifest(message)
 		require.ErrorContains(t, err, expectedError)
 	}
-	for _, record := range []string{"directory ../outside", "directory /root", "directory a/.GIT/hooks", "unknown a", "conflict a"} {
+	for _, record := range []string{"directory ../outside", "directory /root", "skip-worktree a/.GIT/hooks", "lfs-pointer 100644 00\t.git/config",
+		"lfs-pointer 120000 00\ta", "unknown a", "conflict a"} {
 		_, err := parseDetails(record)
 		require.ErrorContains(t, err, "invalid record")
 	}

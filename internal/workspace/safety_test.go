@@ -48,6 +48,7 @@ func TestSave_uploadsOnlyTheOutputOfCleanFilters(t *testing.T) {
 			keyless.save()
 			target.requireRestore(source, true)
 			require.NotContains(t, origin.run("git cat-file --batch-all-objects --batch"), "secret")
+			require.NotContains(t, source.run("git cat-file --batch-all-objects --batch"), "secret")
 		})
 	}
 }
@@ -92,20 +93,6 @@ func TestWorkspace_excludesAGitDirectoryInTheWorkingTree(t *testing.T) {
 	}
 }
 
-func TestRestore_removesOnlyTheIndexLockOfAKilledRestore(t *testing.T) {
-	origin := startTest(t)
-	source, target := origin.clone(""), origin.clone("")
-	source.run("echo x > new")
-	source.save()
-	target.requireRestore(source, false)
-	const writeNewIndex = "cp .git/index .git/gitfleet-workspace/tmp/new-index; "
-	target.run("rm -f .git/gitfleet-workspace/tmp/*; " + writeNewIndex + "cp .git/index .git/index.lock")
-	_, err := target.restore(true)
-	require.ErrorContains(t, err, "lock the index")
-	target.run("ln -f .git/gitfleet-workspace/tmp/new-index .git/index.lock")
-	target.requireRestore(source, true)
-}
-
 // wrapGit makes the test's git run script before the real program $GIT, which gets the arguments "$@".
 func wrapGit(t *testing.T, script string) {
 	program, err := exec.LookPath("git")
@@ -142,9 +129,9 @@ func TestSave_scansAgainIfGitCrashesOnAChangingFile(t *testing.T) {
 	source.save()
 	source.run("echo x > a")
 	// Git maps a large file into memory. If the file shrinks, git gets SIGBUS and leaves its lock. That happens twice.
-	wrapGit(t, `case "$*" in *" update-index "*) if ! test -e .git/second; then
+	wrapGit(t, `case "$*" in *" update-index --add "*) if ! test -e .git/second; then
 		if test -e .git/first; then touch .git/second; fi
-		touch .git/first "$GIT_DIR/index.lock"; exit 135; fi; esac`)
+		touch .git/first "$GIT_INDEX_FILE.lock"; exit 135; fi; esac`)
 	source.save()
 	target.requireRestore(source, false)
 }

@@ -93,7 +93,7 @@ func (s sandbox) requireRestore(source sandbox, force bool) *Result {
 // readState describes the branches, HEAD, index and working tree. It omits untracked files named *.log.
 func (s sandbox) readState() []string {
 	lines := strings.Split(s.run(`git for-each-ref refs/heads; git symbolic-ref -q HEAD || git rev-parse HEAD
-		git ls-files --stage -v; git diff-index --cached --ita-invisible-in-index $(git mktree < /dev/null)`), "\n")
+		exec 2> /dev/null; git ls-files --stage -v; git diff-index --cached --ita-invisible-in-index $(git mktree < /dev/null)`), "\n")
 	tracked := strings.Split(s.run("git ls-files -z"), "\x00")
 	require.NoError(s.t, filepath.WalkDir(s.directory, func(path string, entry fs.DirEntry, err error) error {
 		require.NoError(s.t, err)

@@ -2,11 +2,15 @@ package workspace
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/git/protocol"
 )
 
 // maxPushAttempts bounds the retries of a save while other clones save under the same name.
@@ -28,6 +32,8 @@ type Result struct {
 	Commit string `json:"commit"`
 	// Omitted describes what the save left out, apart from ignored files.
 	Omitted []string `json:"omitted"`
+	// Warnings name the ignored files that a restore has moved or whose rules it has removed, and those without their filter.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 func (c *clone) newResult(commit string, d details) *Result {
@@ -42,29 +48,48 @@ func Save(ctx context.Context, options Options) (*Result, error) {
 	}
 	defer c.close()
 
+	values, err := c.getConfiguration()
+	if err != nil {
+		return nil, err
+	}
+	filters := values.listFilters()
+	result, err := c.saveWithFilters(filters, details{})
+	// If origin does not get the LFS objects, it can still get the content of the LFS files.
+	if isRejected := err != nil && strings.Contains(err.Error(), protocol.MissingLFSObjectReason); errors.Is(err, errLFSUpload) || isRejected && filters[lfsFilter] {
+		delete(filters, lfsFilter)
+		return c.saveWithFilters(filters, details{kindBypassedFilter: {lfsFilter}, kindOmitted: {
+			"some or all Git LFS objects of commits and of the index, because git lfs push failed; the LFS files in the working tree are stored with their content",
+		}})
+	}
+	return result, err
+}
+
+var errLFSUpload = errors.New("git lfs push failed")
+
+// saveWithFilters is Save that applies only the given clean filters, and adds to the details d.
+func (c *clone) saveWithFilters(filters map[string]bool, d details) (*Result, error) {
 	var refs *localRefs
-	var files *workingTree
-	var index *indexCopy
-	var omissions []string
-	var indexCommit, previous string
-	getIndex := sync.OnceValues(c.copyIndex)
+	var files *snapshot
+	var omissions, intentsToAdd []string
+	var indexCommit string
+	getIndex, getPrevious := sync.OnceValues(c.copyIndex), sync.OnceValue(c.readKnownTip)
 	var group errgroup.Group
-	group.Go(func() (err error) {
-		files, err = c.scanWorkingTree(getIndex)
-		return err
-	})
-	group.Go(func() (err error) {
-		if index, err = getIndex(); err != nil {
-			return err
-		}
-		tree, err := index.writeTree()
+	group.Go(func() error {
+		index, err := getIndex()
 		if err == nil {
-			indexCommit, err = c.writeCommit(tree, "gitfleet workspace index\n")
+			files, err = c.writeSnapshot(index, filters, getPrevious())
+		}
+		return err
+	})
+	group.Go(func() error {
+		index, err := getIndex()
+		if err == nil {
+			indexCommit, intentsToAdd, err = c.writeIndexCommit(index)
 		}
 		return err
 	})
 	group.Go(func() (err error) {
-		previous = c.readKnownTip()
+		getPrevious()
 		if refs, err = c.readRefs(); err == nil {
 			omissions, err = c.listRepositoryOmissions(refs)
 		}
@@ -74,20 +99,29 @@ func Save(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 
-	if err := c.applyCleanFilters(files, index); err != nil {
-		return nil, err
+	index, _ := getIndex()
+	d.add(kindIntentToAdd, intentsToAdd...)
+	d.add(kindOmitted, omissions...)
+	for kind, values := range index.details {
+		d.add(kind, values...)
 	}
-
-	omissions = append(omissions, c.uploadLFSObjects(append(refs.listTips(), indexCommit))...)
-	d := index.details
-	d.add(kindDirectory, files.details[kindDirectory]...)
-	d.add(kindOmitted, slices.Concat(omissions, files.details[kindOmitted])...)
+	for kind, values := range files.details {
+		d.add(kind, slices.Sorted(slices.Values(values))...)
+	}
 	m := refs.manifest
 	m.indexCommit = indexCommit
-	if m.detailsCommit, err = c.writeDetails(d); err != nil {
+	if err := c.completeManifest(&m, files, d); err != nil {
 		return nil, err
 	}
-	commit, err := c.appendCommit(files.tree, m, previous)
+	// Without the earlier saves as ancestors, git-lfs examines only this one.
+	uploaded, err := c.writeWorkspaceCommit(files.patchTree, m, "")
+	if err != nil {
+		return nil, err
+	}
+	if isOptional := len(d[kindBypassedFilter]) > 0; !c.uploadLFSObjects(uploaded, isOptional) && !isOptional {
+		return nil, errLFSUpload
+	}
+	commit, err := c.appendCommit(files.patchTree, m, getPrevious())
 	if err != nil {
 		return nil, err
 	}
@@ -95,12 +129,34 @@ func Save(ctx context.Context, options Options) (*Result, error) {
 	return c.newResult(commit, d), nil
 }
 
+// completeManifest adds the boundary, the files and the details to m, and checks that a restore can parse the result.
+func (c *clone) completeManifest(m *manifest, files *snapshot, d details) (err error) {
+	if m.shallowCommits, err = c.readShallowCommits(); err != nil {
+		return err
+	}
+	if m.detailsCommit, err = c.writeDetails(d); err != nil {
+		return err
+	}
+	if files.filesTree != files.patchTree {
+		if m.filesCommit, err = c.writeCommit(files.filesTree, "gitfleet workspace files\n"); err != nil {
+			return err
+		}
+	}
+	_, manifestErr := parseManifest(m.encode())
+	_, detailsErr := parseDetails(d.encode())
+	return errors.Join(manifestErr, detailsErr)
+}
+
+func (c *clone) writeWorkspaceCommit(tree string, m manifest, previous string) (string, error) {
+	parents := slices.Concat([]string{previous}, m.listTips(), []string{m.indexCommit, m.detailsCommit, m.filesCommit})
+	return c.writeCommit(tree, m.encode(), slices.DeleteFunc(parents, func(id string) bool { return id == "" })...)
+}
+
 // appendCommit fast-forwards c.ref in origin to a new workspace commit. previous is a guess at the ref's commit, which
 // saves a request if it is right.
 func (c *clone) appendCommit(tree string, m manifest, previous string) (string, error) {
 	for attempt := 1; ; attempt++ {
-		parents := slices.Concat([]string{previous}, m.listTips(), []string{m.indexCommit, m.detailsCommit})
-		commit, err := c.writeCommit(tree, m.encode(), slices.DeleteFunc(parents, func(id string) bool { return id == "" })...)
+		commit, err := c.writeWorkspaceCommit(tree, m, previous)
 		if err != nil {
 			return "", err
 		}

@@ -34,6 +34,7 @@ func TestSave_reportsOmissions(t *testing.T) {
 		`pipe or device "dir/pipe"`:    `mkfifo dir/pipe ignored.log`,
 		`pipe or device "a"`:           `rm a; mkfifo a`,
 		"git~1":                        `echo x > git~1`,
+		`git refuses, "dir/.GIT"`:      `mkdir dir/.GIT`,
 		"other working trees":          `git worktree add ../other`,
 		"sparse checkout":              `git sparse-checkout init --cone`,
 		"Git LFS objects":              commitLFSFile + commitLostLFSPointer,
@@ -54,10 +55,10 @@ func TestSave_reportsOmissions(t *testing.T) {
 	}
 }
 
-func TestSave_storesTheContentOfFilteredFiles(t *testing.T) {
+func TestSave_storesTheContentOfLFSFilesIfTheUploadFails(t *testing.T) {
 	origin := startTest(t)
 	source, target := origin.clone(""), origin.clone("-c filter.lfs.smudge=false -c filter.lfs.required=true")
-	source.run(commitLFSFile)
+	source.run(commitLFSFile + commitLostLFSPointer)
 	source.save()
 	_, err := target.restore(false)
 	require.NoError(t, err)
@@ -90,7 +91,7 @@ func TestSave_recoversFromAnUnusableCache(t *testing.T) {
 	source.run("mkdir new; echo untracked > new/file")
 	previous := source.save().Commit
 	for _, script := range []string{
-		"git gc --prune=now", "echo damaged > .git/gitfleet-workspace/index", "touch .git/gitfleet-workspace/index.lock",
+		"git gc --prune=now", "echo damaged > .git/gitfleet-workspace/scan-index", "touch .git/gitfleet-workspace/scan-index.lock",
 		"rm -r .git/gitfleet-workspace",
 	} {
 		source.run(script + "; echo edit >> a")

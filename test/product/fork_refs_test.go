@@ -9,6 +9,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/client"
+	"gitfleet/internal/workspace"
 	"gitfleet/test/testcluster"
 )
 
@@ -54,6 +55,41 @@ func TestForkWorkspace_branchesARollout(t *testing.T) {
 	runInSandbox(t, source, "git remote add origin "+base.GetAuthenticatedRemote()+"; git branch -m work; gitfleet workspace save step")
 	third := runJSON[api.Repository](cli, "repo", "fork", "eval/base", "eval/third", "--workspace=step")
 	require.Equal(t, hiddenIDs[0], testcluster.CloneWorkTree(t, third.GetAuthenticatedRemote()).RunGit("rev-parse", "main"))
+}
+
+func TestForkWorkspace_keepsTheTaskAndHidesTheSolution(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 1})
+	cli, base := f.newCommandLine(), f.Nodes[0].CreateRepository("eval/base")
+	source := testcluster.NewWorkTree(t)
+	source.CommitFile("root", nil)
+	task := source.CommitFile("task", []byte("task\n"))
+	source.RunGit("branch", "task")
+	solution := source.CommitFile("solution", []byte("solution\n"))
+	source.RunGit("push", base.GetAuthenticatedRemote(), "main", "task")
+	requireRollout := func(parent, name string, flags ...string) {
+		fork := runJSON[api.Repository](cli, append([]string{"repo", "fork", parent, name, "--workspace=step"}, flags...)...)
+		_, err := testcluster.NewWorkTree(t).TryGit("fetch", fork.GetAuthenticatedRemote(), solution)
+		require.ErrorContains(t, err, "not our ref")
+		require.Equal(t, cli.runCommand("repo", "diff", parent, "--base="+task, "--head=refs/workspaces/step"),
+			cli.runCommand("repo", "diff", name, "--head=refs/workspaces/step"))
+	}
+	const work = "echo fix > fix; git add fix; git commit -qm fix %s; echo notes > notes; gitfleet workspace save step"
+
+	for name, option := range map[string]string{"eval/shallow": "--depth=1", "eval/complete": "--no-tags"} {
+		fork := runJSON[api.Repository](cli, "repo", "fork", "eval/base", name, "--commit="+task)
+		runInSandbox(t, testcluster.CloneWorkTree(t, fork.GetAuthenticatedRemote(), option), fmt.Sprintf(work, "--amend"))
+		requireRollout(name, name+"-2")
+		requireRollout(name+"-2", name+"-3")
+	}
+
+	// These workspaces lack the default branch. The first parent has no fork point, and that of the second is the solution.
+	whole := runJSON[api.Repository](cli, "repo", "fork", "eval/base", "eval/whole")
+	for _, remote := range []string{base.GetAuthenticatedRemote(), whole.GetAuthenticatedRemote()} {
+		runInSandbox(t, testcluster.CloneWorkTree(t, remote, "--depth=1", "--branch=task"), fmt.Sprintf(work, ""))
+	}
+	requireRollout("eval/base", "eval/base-2")
+	require.ErrorContains(t, workspace.SelectForkRefs(t.Context(), f.admin, "eval/whole", "step", &api.ForkRequest{}), "--fork-point")
+	requireRollout("eval/whole", "eval/whole-2", "--fork-point="+task)
 }
 
 func TestForkRefs_keepExactlyTheHistoriesOfUnrelatedCommits(t *testing.T) {

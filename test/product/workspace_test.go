@@ -75,7 +75,49 @@ func TestWorkspace_movesBetweenSandboxes(t *testing.T) {
 	}
 }
 
-// BenchmarkWorkspaceSave times the command after a small edit in a depth-1 clone with 7,000 files. The target is 150 ms.
+func TestWorkspace_restoredCloneHasTheHistoryOfTheOriginal(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 1})
+	remote := f.Nodes[0].GetRemote(f.Nodes[0].CreateRepository("team/app").Name)
+	maintainer := testcluster.NewWorkTree(t)
+	pushCommits := `for n in 1 2 3; do echo $n >> counter; git add .; git commit -qm $n; done; git push -q ` + remote + ` HEAD:main`
+	runInSandbox(t, maintainer, pushCommits)
+	original := testcluster.CloneWorkTree(t, remote, "--depth=1")
+	runInSandbox(t, original, "echo own > own; git add .; git commit -qm own; git push -q; gitfleet workspace save task")
+
+	restore := func(options ...string) *testcluster.WorkTree {
+		sandbox := testcluster.CloneWorkTree(t, remote, options...)
+		runInSandbox(t, sandbox, "gitfleet workspace restore task; git fsck")
+		return sandbox
+	}
+	const amend = "git commit -q --amend -m amended; git rev-parse HEAD^"
+	require.Equal(t, original.RunGit("rev-parse", "HEAD^")+"\n", runInSandbox(t, restore("--depth=1"), amend))
+
+	runInSandbox(t, original, "echo next > next; git add .; git commit -qm next; gitfleet workspace save task")
+	runInSandbox(t, maintainer, "git pull -q "+remote+" main; git revert --no-edit HEAD; "+pushCommits)
+	const pull = "git pull -q --rebase; git log --format='%s %T'; cat .git/shallow"
+	expected := runInSandbox(t, original, pull)
+	require.Equal(t, expected, runInSandbox(t, restore("--depth=1"), pull))
+	require.Equal(t, expected, runInSandbox(t, restore("--depth=2", "--filter=blob:none"), pull))
+}
+
+func TestWorkspace_savesBesideInheritedLFSFilesAndForeignPointers(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 1})
+	f.Nodes[0].CreateRepository("team/app")
+	author := testcluster.NewLFSWorkTree(t)
+	author.CommitFile("model.bin", testcluster.GenerateBytes(1, 2<<20))
+	author.RunGit("push", f.Nodes[0].GetRemote("team/app"), "main")
+	fork := runJSON[api.Repository](f.newCommandLine(), "repo", "fork", "team/app", "team/fork", "--max-bytes=1MB")
+	first := testcluster.CloneLFSWorkTree(t, fork.GetAuthenticatedRemote(), "--depth=1")
+	pointer := testcluster.NewLFSPointer([]byte("absent")).Encode()
+	require.NoError(t, os.WriteFile(filepath.Join(first.Directory, "sample.wav"), pointer, 0o666))
+	require.NotContains(t, runInSandbox(t, first, "echo new > new.bin; gitfleet workspace save task"), "not saved")
+	second := testcluster.CloneLFSWorkTree(t, fork.GetAuthenticatedRemote(), "--depth=1")
+	runInSandbox(t, second, "gitfleet workspace restore task")
+	const printFiles = "cksum *; git status --porcelain"
+	require.Equal(t, runInSandbox(t, first, printFiles), runInSandbox(t, second, printFiles))
+}
+
+// BenchmarkWorkspaceSave times the command after a small edit in a depth-1 clone with 7,000 files.
 func BenchmarkWorkspaceSave(b *testing.B) {
 	node := testcluster.Start(b, testcluster.Options{}).Nodes[0]
 	remote := node.GetRemote(node.CreateRepository("team/app").Name)
