@@ -115,6 +115,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Many Raft groups on one node](design/raft-groups.md)
 - [The shared Raft log](design/raft-log.md)
 - [The reconnection storm](design/reconnection-storm.md)
+- [The records of a namespace take a bounded part of each disk](design/record-limits.md)
 - [Repositories with many refs, and other expensive requests](design/ref-runs.md)
 - [One table of references](design/reference-table.md)
 - [The repair's share of a node](design/repair-share.md)
@@ -201,6 +202,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An amended copy suppressed its original](bugs/amended-copy.md)
 - [An archive revealed a hidden LFS pointer](bugs/archive-revealed-hidden-lfs-pointer.md)
 - [A refresh could not replace `release` by `release/1.0`](bugs/atomic-replacement.md)
+- [Forks of one name reached the audit limit after 128 KiB](bugs/audit-limit-of-one-name.md)
 - [After a change of leader, the audit log was not oldest first](bugs/audit-log-out-of-order.md)
 - [Audit records could fill a disk, hide a parameter and hold a token](bugs/audit-record-contents.md)
 - [A repository token could fill the disks with audit records](bugs/audit-records-fill-disks.md)
@@ -383,6 +385,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A second process takes the name of a seed at which nodes queue](bugs/name-check-in-seed-queue.md)
 - [A repeated namespace deletion reported no more repositories](bugs/namespace-deletion-reused-plan.md)
 - [A namespace purge ended the window of a concurrent deletion](bugs/namespace-purge-kept-windows.md)
+- [A namespace token filled the disks with records that nothing could free](bugs/namespace-records-filled-disks.md)
 - [The main job was refused beside six tenants](bugs/neighbour-refusals.md)
 - [Behind the shipped nginx, an applied deletion got 503](bugs/nginx-copy-refused.md)
 - [Behind the shipped nginx, PUT and DELETE got 502 while a node was dead](bugs/nginx-dead-node.md)

@@ -6,5 +6,5 @@
 - **Invariant:** Unless a client purges it, a deleted repository stays restorable for as long as an earlier holder of its name.
 - **Fix:** From cluster version 6, `Expire` moves the end of such a window to just after that of the previous holder. That covers deletions from before the upgrade. With `--restore-window=0s`, a command says that it is no purge, and the same rule applies.
 - **Rejected:** The report proposed to end the earlier windows, but no window may end early.
-- **Tests:** `TestRestore_neverReturnsAnEarlierHolderAfterTheWindowOfALaterOne`, `TestScenario_reusedNameIsRestoredInOrder`.
+- **Tests:** `TestRestore_neverReturnsAnEarlierHolderAfterTheWindowOfALaterOne`, `TestUpgrade_withoutRestoreWindowRestoresAReusedNameInOrder`.
 - **Cost:** One lookup for each window that ends. After a shortening, a reused name keeps its data for up to the old window.

@@ -1,6 +1,7 @@
 package product
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -137,7 +138,7 @@ func TestAuditRecordsOfARepositoryAreBounded(t *testing.T) {
 		fork.Labels[fmt.Sprint("key", index)] = strings.Repeat("<", 200) // JSON escapes each, which fills the record.
 	}
 	var err error
-	for range 128 {
+	for range 4096 {
 		if err = agent.TryCall("POST", "/v1/repos/team/app/forks", fork, nil); err != nil {
 			break
 		}
@@ -148,7 +149,17 @@ func TestAuditRecordsOfARepositoryAreBounded(t *testing.T) {
 	for _, record := range f.Nodes[0].ListAuditRecords("team") {
 		byteCount += len(record.Body)
 	}
-	require.InEpsilon(t, limitBytes/shardCount, byteCount, 0.1)
+	require.InEpsilon(t, limitBytes, byteCount, 0.1)
+	testcluster.WaitUntil(t, func() error { // Other shards use their equal share, and then find the sum of the node.
+		other := api.ForkRequest{Name: "team/other", Labels: fork.Labels}
+		if err := agent.TryCall("POST", "/v1/repos/team/app/forks", other, nil); err != nil {
+			require.ErrorContains(t, err, "audit records")
+			return nil
+		}
+		f.requireStatus(204, f.AdminToken, "DELETE", "/v1/repos/team/other?purge=true", nil)
+		return errors.New("another shard accepts forks")
+	})
+	require.Less(t, len(f.Nodes[0].ListAuditRecords("team")), 3*limitBytes/(8<<10))
 	f.requireStatus(201, f.AdminToken, "POST", "/v1/repos/team/app/forks", fork)
 	agent.DeleteRepository("team/app")
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"iter"
 	"strings"
@@ -123,11 +124,31 @@ func (c *Catalog) addAuditRecord(record *model.AuditRecord, now int64) {
 	c.scheduleExpiry((now/step+1)*step+auditRetention.Milliseconds(), key)
 }
 
-// updateAuditUsage adds the size of record, multiplied by sign, to the usage of record.ChargedRepo.
+// updateAuditUsage adds the size of record, multiplied by sign, to the usage of record.ChargedRepo and of its namespace.
+// A record from before cluster version 6 is only subtracted from the latter, which is too low until that stops at 0.
 func (c *Catalog) updateAuditUsage(record *model.AuditRecord, sign int64) {
-	if record != nil && !record.ChargedRepo.IsZero() {
-		c.addTokenUsage(auditUsageTable, model.TokenID(record.ChargedRepo), sign*int64(auditRecordOverheadBytes+len(record.Path)+len(record.Body)))
+	if record == nil {
+		return
 	}
+	size := sign * int64(auditRecordOverheadBytes+len(record.Path)+len(record.Body))
+	if !record.ChargedRepo.IsZero() {
+		c.addTokenUsage(auditUsageTable, model.TokenID(record.ChargedRepo), size)
+	}
+	if c.version >= model.ClusterVersion6 {
+		c.addTokenUsage(auditUsageTable, DeriveAccountID(record.Namespace), size)
+	}
+}
+
+// DeriveAccountID returns the id to which the records of subject are charged. No repository has that id.
+func DeriveAccountID(subject string) (id model.TokenID) {
+	digest := sha256.Sum256([]byte(subject))
+	copy(id[4:], digest[:]) // The first bytes are model.SystemShard.
+	return id
+}
+
+// GetAccountUsage returns the bytes of this shard's audit and idempotency records that are charged to a result of DeriveAccountID.
+func (c *Catalog) GetAccountUsage(account model.TokenID) int64 {
+	return c.getTokenUsage(auditUsageTable, account) + c.GetIdempotencyUsage(account)
 }
 
 // GetAuditUsage returns the bytes of this shard's audit records that are charged to the repository id.

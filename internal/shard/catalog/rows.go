@@ -24,7 +24,7 @@ const (
 	publishedReservationKey = "T" // -> numberRow (see GetPublishedAuditReservation)
 	auditTable              = "A" // namespace, "/", sequence number -> model.AuditRecord
 	expiredAuditTable       = "B" // namespace -> numberRow (sequence number of its last expired audit record)
-	auditUsageTable         = "Q" // repository id -> numberRow (bytes of the audit records that are charged to it)
+	auditUsageTable         = "Q" // repository id or account id -> numberRow (bytes of the audit records that are charged to it)
 	keptTokenTable          = "K" // token id -> numberRow (unused); present once the revocation of its kept tokens is audited
 	extentTable             = "b" // repository id, extent id -> extentRow
 	collectionTable         = "c" // kind of task, its arguments -> cursorRow

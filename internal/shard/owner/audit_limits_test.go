@@ -10,6 +10,8 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/owner/kernel"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/status"
 )
 
@@ -31,8 +33,53 @@ func TestAuditRecords_ofARepositoryAreLimitedUntilTheyExpire(t *testing.T) {
 	}
 	require.Equal(t, status.LimitExceeded, status.GetCode(checkLimit(record, recordCount)))
 	require.NoError(t, checkLimit(record, 0), "a repetition")
-	require.NoError(t, checkLimit(new(model.AuditRecord), recordCount), "a namespace token")
+	require.NoError(t, checkLimit(new(model.AuditRecord), recordCount), "the admin token")
 
 	requireCommand(t, l, catalog.Command{Expire: true, Time: time.Now().Add(73 * time.Hour).UnixMilli()})
 	require.Zero(t, queryCatalog(t, l, func(c *catalog.Catalog) int64 { return c.GetAuditUsage(target.ID) }))
+}
+
+func TestRecords_ofANamespaceLeaveALowDiskToOthers(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1})
+	c.ownerDisk, c.retention = diskspace.NewFixedMonitor(diskspace.MinForExtents-1), time.Hour
+	l, token := c.startNode(1).waitForLeader(1), model.NewTokenID(model.SystemShard)
+	newCall := func(name string, bodyBytes int) *shardapi.ChangeCall {
+		record := &model.AuditRecord{Namespace: model.GetNamespace(name), TokenID: token, Body: strings.Repeat("x", bodyBytes)}
+		return &shardapi.ChangeCall{Target: shardapi.Target{Name: name, TokenID: token, Audit: record}, Attempt: newAttempt()}
+	}
+	putRecord := func(name string, keyIndex byte, hasAudit bool) error {
+		call := &shardapi.IdempotencyRecordCall{Idempotency: model.Idempotency{Key: [16]byte{keyIndex}}, IdempotencyRecord: make([]byte, 1<<20)}
+		target := newCall(name, 0).Target
+		if hasAudit {
+			call.Audit = target.Audit
+		}
+		_, err := l.PutIdempotencyRecord(t.Context(), &target, call)
+		return err
+	}
+	flooded, other := "a/"+addRecord(t, l, model.Repository{}).String(), "a/"+addRecord(t, l, model.Repository{}).String()
+	for index := range byte(kernel.NamespaceAllowanceBytes >> 21) {
+		_, err := l.asRecords().UpdateRepository(t.Context(), newCall(flooded, 1<<20))
+		require.NoError(t, err)
+		require.NoError(t, putRecord(flooded, index, false))
+	}
+	_, err := l.asRecords().UpdateRepository(t.Context(), newCall(flooded, 0))
+	require.Equal(t, status.Overloaded, status.GetCode(err))
+	require.ErrorContains(t, putRecord(flooded, 100, false), "records of namespace a")
+	require.ErrorContains(t, putRecord("a", 100, true), "records of namespace a", "a new token")
+	require.NoError(t, putRecord(flooded, 0, false), "a repetition")
+	require.NoError(t, putRecord("b/other", 100, true), "another namespace")
+
+	restoreCount := 0
+	for err = nil; err == nil; restoreCount++ {
+		require.Less(t, restoreCount, 100)
+		_, err = l.asRecords().DeleteRepository(t.Context(), newCall(other, 0))
+		require.NoError(t, err)
+		_, err = l.asRecords().RestoreRepository(t.Context(), newCall(other, 0))
+	}
+	require.ErrorContains(t, err, "records of namespace a")
+	require.Greater(t, restoreCount, 10)
+
+	requireCommand(t, l, catalog.Command{Expire: true, Time: time.Now().Add(73 * time.Hour).UnixMilli()})
+	require.Zero(t, queryCatalog(t, l, func(c *catalog.Catalog) int64 { return c.GetAccountUsage(catalog.DeriveAccountID("a")) }))
 }

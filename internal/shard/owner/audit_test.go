@@ -200,6 +200,7 @@ func TestAuditedChanges_leaveDiskSpaceForDeletions(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, []model.NodeID{1})
 	c.ownerDisk = diskspace.NewFixedMonitor(diskspace.MinForAuditedChanges - 1)
+	c.retention = time.Hour
 	l := c.startNode(1).waitForLeader(1)
 	target := shardapi.Target{Name: "a/" + addRecord(t, l, model.Repository{}).String(), Audit: &model.AuditRecord{Namespace: "a"}}
 	_, err := l.asRecords().UpdateRepository(t.Context(), &shardapi.ChangeCall{Target: target, Attempt: newAttempt()})
@@ -209,5 +210,5 @@ func TestAuditedChanges_leaveDiskSpaceForDeletions(t *testing.T) {
 	_, err = l.asRecords().DeleteRepository(t.Context(), &shardapi.ChangeCall{Target: target, Attempt: newAttempt()})
 	require.NoError(t, err)
 	_, err = l.asRecords().RestoreRepository(t.Context(), &shardapi.ChangeCall{Target: target, Attempt: newAttempt()})
-	require.Equal(t, status.Overloaded, status.GetCode(err))
+	require.NoError(t, err)
 }

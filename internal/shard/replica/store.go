@@ -53,10 +53,11 @@ type Config struct {
 
 // Store holds the data shard replicas of one node.
 type Store struct {
-	config    Config
-	catalogs  *catalogdb.DB
-	replicas  sync.Map // model.ShardID -> *Replica
-	stopLoops context.CancelFunc
+	nodeUsages nodeUsages
+	config     Config
+	catalogs   *catalogdb.DB
+	replicas   sync.Map // model.ShardID -> *Replica
+	stopLoops  context.CancelFunc
 
 	replaySlots        *semaphore.Weighted
 	databaseWriteSlots *semaphore.Weighted

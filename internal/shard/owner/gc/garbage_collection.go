@@ -98,6 +98,13 @@ func (l Leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	if err != nil {
 		return nil, err
 	}
+	charged := *call
+	if err := l.Replica.ViewCatalog(func(c *catalog.Catalog) (err error) {
+		charged.Target.Audit, err = l.ChargeChange(c, call.Target.Audit, repository.State.ID)
+		return err
+	}); err != nil {
+		return nil, err
+	}
 	getResult := func(c *catalog.Catalog) catalog.CollectionResult {
 		return c.GetCollectionResult(call.Nonce)
 	}
@@ -105,7 +112,7 @@ func (l Leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	if err != nil {
 		return nil, err
 	}
-	removed, err := l.collectGarbage(ctx, repository.State.ID, call.IsImmediate, call)
+	removed, err := l.collectGarbage(ctx, repository.State.ID, call.IsImmediate, &charged)
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,10 @@ func (l Leader) ExchangeIdempotencyRecord(ctx context.Context, call *shardapi.Id
 }
 
 func (l Leader) PutIdempotencyRecord(ctx context.Context, target *shardapi.Target, call *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {
-	if err := l.CheckWrite(ctx, func(c *catalog.Catalog) error { return l.CheckIdempotencyLimit(c, target, &call.Idempotency) }); err != nil {
+	checkLimits := func(c *catalog.Catalog) error {
+		return cmp.Or(l.CheckIdempotencyLimit(c, target, &call.Idempotency), l.CheckAuditLimit(c, call.Audit, &call.Idempotency))
+	}
+	if err := l.CheckWrite(ctx, checkLimits); err != nil {
 		return nil, err
 	}
 	if err := l.CheckSpaceForAudit(call.Audit); err != nil {
@@ -44,14 +47,23 @@ func (l Leader) PutIdempotencyRecord(ctx context.Context, target *shardapi.Targe
 	return &shardapi.IdempotencyRecordResponse{Found: true, IdempotencyRecord: outcome.Result}, err
 }
 
-// ChargeIdempotency returns idempotency, which may be nil, with its ChargedToken. The admin token and
-// namespace tokens are not charged, because no quota bounds the number of their repositories either.
+// ChargeIdempotency returns idempotency, which may be nil, charged to the repository token of target or else to its namespace.
 func (l Leader) ChargeIdempotency(target *shardapi.Target, idempotency *model.Idempotency) *model.Idempotency {
 	if idempotency == nil || target.TokenID.Shard() == model.SystemShard {
-		return idempotency
+		return ChargeNamespace(target, idempotency)
 	}
 	charged := *idempotency
 	charged.ChargedToken = target.TokenID
+	return &charged
+}
+
+// ChargeNamespace returns idempotency, which may be nil, charged to the namespace of target. The admin token is not charged.
+func ChargeNamespace(target *shardapi.Target, idempotency *model.Idempotency) *model.Idempotency {
+	if idempotency == nil || target.TokenID.IsZero() || target.Name == "" {
+		return idempotency
+	}
+	charged := *idempotency
+	charged.ChargedToken = catalog.DeriveAccountID(model.GetNamespace(target.Name))
 	return &charged
 }
 
@@ -61,15 +73,15 @@ func (l Leader) CheckIdempotencyLimit(c *catalog.Catalog, target *shardapi.Targe
 	if idempotency == nil {
 		return nil
 	}
+	if target.TokenID.Shard() == model.SystemShard {
+		return exemptRepetition(c, idempotency, l.checkNamespaceUsage(c, model.GetNamespace(target.Name), target.TokenID))
+	}
 	usedBytes, limitBytes := c.GetIdempotencyUsage(target.TokenID), l.ComputeRecordLimit(c.FindRepository(target.Name))
 	if usedBytes < limitBytes {
 		return nil
 	}
-	if record, err := c.GetIdempotencyRecord(idempotency); record != nil || err != nil {
-		return err
-	}
-	return status.Errorf(status.LimitExceeded,
-		"the idempotency records of token %s take %d bytes, and its limit is %d; they expire after 24 hours: use another token until then", target.TokenID, usedBytes, limitBytes)
+	return exemptRepetition(c, idempotency, status.Errorf(status.LimitExceeded,
+		"the idempotency records of token %s take %d bytes, and its limit is %d; they expire after 24 hours: use another token until then", target.TokenID, usedBytes, limitBytes))
 }
 
 // ComputeRecordLimit returns the bytes that a token of repository, which may be nil, can use for idempotency records, and again for landing rows.

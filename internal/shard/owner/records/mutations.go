@@ -14,6 +14,7 @@ import (
 
 func (l Leader) createRepository(ctx context.Context, call *shardapi.CreateCall) (*shardapi.WriteResponse, error) {
 	request := &call.Request
+	request.Idempotency = kernel.ChargeNamespace(&request.Target, request.Idempotency)
 	err := l.Replica.ViewCatalog(func(c *catalog.Catalog) error {
 		if err := c.CheckAttemptStart(call.Attempt); err != nil {
 			return err
@@ -95,7 +96,11 @@ func (l Leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 		if err != nil {
 			return err
 		}
-		return c.CheckAttemptStart(call.Attempt)
+		if err := c.CheckAttemptStart(call.Attempt); err != nil {
+			return err
+		}
+		command.Audit, err = l.admitChange(c, command, call.Target.Audit)
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -103,13 +108,26 @@ func (l Leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 	if idempotencyRecord != nil {
 		return &shardapi.WriteResponse{Result: idempotencyRecord, Index: call.Attempt.BaseIndex, IsReplay: true}, nil
 	}
-	if command.Delete == nil && command.EndRestoreWindow == nil {
-		if err := l.CheckSpaceForAudit(call.Target.Audit); err != nil {
+	return l.ProposeAttempt(l.RequireToken(command, &call.Target), call.Attempt, kernel.ChargeNamespace(&call.Target, call.Idempotency))
+}
+
+// admitChange checks the space for the audit record of command, and returns that record. It never refuses a deletion.
+func (l Leader) admitChange(c *catalog.Catalog, command *catalog.Command, record *model.AuditRecord) (*model.AuditRecord, error) {
+	switch {
+	case command.Update != nil:
+		if err := l.CheckSpaceForAudit(record); err != nil {
 			return nil, err
 		}
+		return l.ChargeChange(c, record, command.Update.Repo)
+	case command.Restore != nil:
+		if err := l.Config.Disk.CheckOwnerSpace(diskspace.MinForRestores); err != nil {
+			return nil, err
+		}
+		if deleted := c.FindRestorable(command.Restore.Name); deleted != nil {
+			return l.ChargeChange(c, record, deleted.State.ID)
+		}
 	}
-	command.Audit = call.Target.Audit
-	return l.ProposeAttempt(l.RequireToken(command, &call.Target), call.Attempt, call.Idempotency)
+	return record, nil
 }
 
 func (l Leader) getBaseIndex(context.Context, *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
