@@ -214,6 +214,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Retention kept only damaged backups](bugs/backup-retention-of-damaged-data.md)
 - [The shipped balancers refused requests within the documented limits](bugs/balancers-below-the-limits.md)
 - [A rejoined node was banned when its placement directory was damaged](bugs/ban-after-damaged-records.md)
+- [Two ways in which a healthy disk was banned](bugs/bans-of-healthy-disks.md)
 - [The batch example deleted a fork whose patch it had not collected](bugs/batch-example-broken-body.md)
 - [Large pushes to forks stopped the small pushes of their busy parent](bugs/batches-behind-large-pushes.md)
 - [A blank or repeated input lifted a limit](bugs/blank-input.md)
@@ -439,6 +440,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The backup command of 5c1499f omits what cluster version 4 adds](bugs/released-backup-command.md)
 - [A repair could leave the database of a deleted repository](bugs/released-database-copy.md)
 - [A `land` commit from before cluster version 4 can get 504 on repetition](bugs/released-landing-replay.md)
+- [A forced removal waited for nodes that were already banned](bugs/removal-awaited-banned-holders.md)
 - [A plain removal of the only copy](bugs/removal-of-only-copy.md)
 - [An acknowledged removal was unknown after a full outage](bugs/removal-unknown-after-outage.md)
 - [A landing was refused although it removed the restored change](bugs/removed-change-refused.md)

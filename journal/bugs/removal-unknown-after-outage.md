@@ -6,4 +6,5 @@
   had no leader, and every cached map listed the node as a member. [A forced removal awaits every member](../design/banned-disks.md).
 - **Fix:** The node that serves the removal fetches and stores the map before it answers. A later command copies the newest map of any survivor.
 - **Wrong guess:** I first waited until `ListMembers` omitted the node. It lists a removed node until its replicas are rebuilt.
-- **Not covered:** If that node's disk is the lost one, the command names the removed node, and `force-recover --lost` continues without it.
+- **Second fix:** That node's disk could be the lost one. It now also has the running replicas of shard 0 store the map, and answers once one has.
+  So an acknowledged removal is in two cached maps. A forced removal that bans no disk does the same. Test: `TestService_RemoveNode_storesTheMapBeforeItReturns`.

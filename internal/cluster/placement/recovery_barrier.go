@@ -128,7 +128,8 @@ func (s *Service) describeNodes(nodes []model.NodeID) string {
 }
 
 // newRecoveryRecord returns a record that bans every node which the command does not await, except the removed
-// ones. Those are in no quorum, and copy the record before they connect to a member.
+// ones. Those are in no quorum, and copy the record before they connect to a member. A named node that is running
+// is admitted too, so banFormerDisks precedes the storing of the record.
 func (s *Service) newRecoveryRecord(surveyed *survey) recoveryRecord {
 	record := recoveryRecord{ID: strings.ToLower(rand.Text()[:16]), ClusterID: surveyed.view.ClusterID}
 	survivors := s.listSurvivors(surveyed)
@@ -136,11 +137,9 @@ func (s *Service) newRecoveryRecord(surveyed *survey) recoveryRecord {
 		record.Members = append(record.Members, s.self)
 	}
 	for _, node := range surveyed.view.Nodes {
-		identity, isRunning := surveyed.identities[node.ID]
-		switch isNamed := slices.Contains(surveyed.lost, node.ID); {
-		case isNamed && isRunning:
-			record.Emptied = append(record.Emptied, identity)
-		case isNamed:
+		_, isRunning := surveyed.identities[node.ID]
+		switch {
+		case slices.Contains(surveyed.lost, node.ID) && !isRunning:
 			record.Lost = append(record.Lost, node.Identity)
 		case node.Removed || slices.Contains(survivors, node.ID):
 			record.Members = append(record.Members, node.ID)
@@ -152,6 +151,9 @@ func (s *Service) newRecoveryRecord(surveyed *survey) recoveryRecord {
 // banDisks is the first barrier if nodes has every survivor.
 func (s *Service) banDisks(ctx context.Context, surveyed *survey, nodes []model.NodeID) error {
 	if !surveyed.hasStoredBan {
+		if err := s.banFormerDisks(ctx, surveyed); err != nil {
+			return err
+		}
 		if err := s.storeRecoveries(recoveryRecords{s.newRecoveryRecord(surveyed)}); err != nil {
 			return err
 		}

@@ -38,8 +38,12 @@ func (s *Service) adoptRecoveries(peer *nodeRecoveries) error {
 	if peer == nil {
 		return nil
 	}
-	if ban := s.Directory.getRecoveries().records.findBan(peer.Node, recoveryRecords(peer.Records).listIDs()); ban != nil {
+	records := s.Directory.getRecoveries().records
+	if ban := records.findBan(peer.Node, recoveryRecords(peer.Records).listIDs()); ban != nil {
 		return status.Errorf(status.Conflict, "recovery %s has banned the disk of node %s", ban.ID, peer.Node.Name)
+	}
+	if records.isReplacement(peer) {
+		return status.Errorf(status.Conflict, "the disk of node %s has joined another recovery of this cluster", peer.Node.Name)
 	}
 	return s.storeRecoveries(peer.Records)
 }

@@ -59,6 +59,16 @@ func (records recoveryRecords) findBan(node plan.Identity, storedIDs []string) *
 	return nil
 }
 
+// isReplacement reports whether peer runs on another disk than the one that records admit under its name. That is so if it
+// lacks one of them, and has a further record that it can only have copied onto an empty disk.
+func (records recoveryRecords) isReplacement(peer *nodeRecoveries) bool {
+	isCopiedWhenEmpty := func(record recoveryRecord) bool {
+		return !slices.Contains(record.Members, model.NewNodeID(peer.Node.Name))
+	}
+	return len(records.omit(recoveryRecords(peer.Records).listIDs())) > 0 &&
+		slices.ContainsFunc(recoveryRecords(peer.Records).omit(records.listIDs()), isCopiedWhenEmpty)
+}
+
 // hasLost reports whether a record names the process node as lost. A later process of that name has had an empty disk.
 func (records recoveryRecords) hasLost(node plan.Identity) bool {
 	return slices.ContainsFunc(records, func(record recoveryRecord) bool { return slices.Contains(record.Lost, node) })

@@ -98,6 +98,39 @@ func TestService_AdoptRecoveries_stopsOnlyForANodeThatItHasNotBanned(t *testing.
 	require.Equal(t, model.ClusterVersion5, reopened.GetClusterVersion())
 }
 
+func TestService_AdoptRecoveries_ignoresAReplacementFromAnAbandonedRecovery(t *testing.T) {
+	s := startService(t, "old")
+	require.NoError(t, s.Close())
+	s = &Service{Config: s.Config, hadDataAtStart: true}
+	s.OnRejected = func(err error) { t.Errorf("the cluster in use is banned: %v", err) }
+	s.Directory = openTestDirectory(t, t.TempDir(), model.NewNodeID("old"))
+	require.NoError(t, s.storeRecoveries(recoveryRecords{{ID: "return", Members: nodeIDs{model.NewNodeID("old"), model.NewNodeID("reused")}}}))
+	abandoned := recoveryRecords{{ID: "abandoned", Members: nodeIDs{model.NewNodeID("survivor")}}}
+	require.Equal(t, status.Conflict, status.GetCode(s.adoptRecoveries(&nodeRecoveries{Node: plan.Identity{Name: "reused", StartedAt: 2}, Records: abandoned})))
+	require.Equal(t, []string{"return"}, s.Directory.getRecoveries().ids)
+}
+
+func TestService_BanDisks_neverBansTheDiskOfARunningNodeThatRestarts(t *testing.T) {
+	t.Parallel()
+	services := startSystemShard(t)
+	s, holder := services[0], services[1]
+	surveyed := s.surveyNodes(t.Context(), nodeIDs{holder.self})
+	require.Equal(t, holder.Identity, surveyed.identities[holder.self])
+	restarted, formerDisk := holder.Identity, holder.Identity
+	restarted.StartedAt, formerDisk.StartedAt = restarted.StartedAt+1, formerDisk.StartedAt+2
+
+	surveyed.identities[holder.self] = restarted // The process that has answered the survey is gone.
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(s.banDisks(t.Context(), surveyed, nil)))
+	require.Empty(t, s.Directory.getRecoveries().ids)
+	require.Empty(t, holder.Directory.getRecoveries().ids)
+
+	surveyed.identities[holder.self] = holder.Identity
+	require.NoError(t, s.banDisks(t.Context(), surveyed, nil)) // No barrier reaches the holder.
+	records := s.Directory.getRecoveries().records
+	require.Nil(t, records.findBan(restarted, holder.Directory.getRecoveries().ids))
+	require.NotNil(t, records.findBan(formerDisk, nil))
+}
+
 func TestDirectory_keepsItsRecoveriesWithoutThePlacementDirectory(t *testing.T) {
 	path := t.TempDir()
 	d := openTestDirectory(t, path, 1)

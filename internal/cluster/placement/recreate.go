@@ -32,6 +32,9 @@ func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID, surviv
 	if err := s.checkSurvivors(surveyed); err != nil {
 		return err
 	}
+	if err := s.checkSurvivorReleases(surveyed); err != nil {
+		return err
+	}
 	if survivorCount == 0 && findLeader(surveyed.replicas[model.SystemShard]) == nil {
 		return status.Errorf(status.Conflict, "shard 0 has no leader, so node %s may not know every member, and would ban the others. "+
 			"Count the running nodes, and repeat the command with --survivors COUNT", s.Identity.Name)

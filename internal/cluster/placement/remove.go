@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"gitfleet/internal/cluster/placement/plan"
-	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -28,7 +27,7 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 	err := retryTransientErrors(ctx, func(ctx context.Context) error {
 		if !isAnswering {
 			view := s.getMap()
-			blocked = listBlockedShards(view.Map, node, s.observeNodes(ctx, view.Map, listReplicaPeers(view.Map, node)), false)
+			blocked = listBlockedShards(view.Map, node, s.observeNodes(ctx, view.Map, listReplicaPeers(view.Map, node)))
 		}
 		if len(blocked) > 0 {
 			return status.Errorf(status.Unavailable, "%s wait for node %s", describeShards(blocked), name)
@@ -44,31 +43,10 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := retryTransientErrors(ctx, func(ctx context.Context) error { return s.storeRemoval(ctx, node) }); err != nil {
+	if err := retryTransientErrors(ctx, func(ctx context.Context) error { return s.distributeRemoval(ctx, name) }); err != nil {
 		return status.MarkOutcomeUnknown(err)
 	}
 	return nil
-}
-
-// storeRemoval makes the committed removal of node durable in this node's cached map. After a full outage the system shard may
-// have no leader, and a command that gives data up then waits for every node that the cached maps list as a member.
-func (s *Service) storeRemoval(ctx context.Context, node model.NodeID) error {
-	replicas := s.Directory.GetReplicas(model.SystemShard)
-	endpoints := make([]transport.Endpoint, len(replicas))
-	for index, replica := range replicas {
-		endpoints[index] = s.Network.Peer(replica)
-	}
-	isMember := func() bool {
-		record := s.getMap().GetNode(node)
-		return record != nil && !record.Removed
-	}
-	if isMember() {
-		_, _, _ = s.fetchMapFromAny(ctx, endpoints, len(endpoints)) // The check below covers a failure.
-	}
-	if isMember() {
-		return status.Errorf(status.OutcomeUnknown, "node %s is removed, but this node has not received that map", s.Directory.GetNodeName(node))
-	}
-	return s.Directory.saveMap()
 }
 
 // ForceRemoveNode removes a node, and bans its disk unless it answers. It returns once every shard that has another copy
@@ -88,6 +66,9 @@ func (s *Service) ForceRemoveNode(ctx context.Context, name string) error {
 			}
 		}
 		_, err = callLeader(ctx, s, model.SystemShard, removeNodeMethod, request)
+		if err == nil && !isUnreachable { // Otherwise the ban tells every survivor not to wait for the node.
+			err = s.distributeRemoval(ctx, name)
+		}
 		if len(blocked) == 0 || err != nil && !isUnanswered(err) {
 			return err
 		}
@@ -107,7 +88,10 @@ func (s *Service) resumeShardsWithout(ctx context.Context, surveyed *survey, nam
 			return nil, err
 		}
 	}
-	blocked := listBlockedShards(surveyed.view.Map, node, surveyed.observation, true)
+	m, records := surveyed.view.Map, s.Directory.getRecoveries().records
+	blocked := slices.DeleteFunc(listBlockedShards(m, node, surveyed.observation), func(shard model.ShardID) bool {
+		return surveyed.isLostWithout(m, &m.Shards[shard], node, records)
+	})
 	if len(blocked) == 0 {
 		return nil, nil
 	}
@@ -142,9 +126,9 @@ func listReplicaPeers(m *plan.Map, node model.NodeID) (peers []model.NodeID) {
 }
 
 // listBlockedShards returns the shards that have not demoted the unreachable node.
-func listBlockedShards(m *plan.Map, node model.NodeID, observed *observation, omitsLostShards bool) (blocked []model.ShardID) {
+func listBlockedShards(m *plan.Map, node model.NodeID, observed *observation) (blocked []model.ShardID) {
 	for _, shard := range m.Shards {
-		if !shard.HasHolder(node) || omitsLostShards && observed.isLostWithout(m, &shard, node) {
+		if !shard.HasHolder(node) {
 			continue
 		}
 		if leader := findLeader(observed.replicas[shard.ID]); leader == nil || leader.isOnlyLaggingVoter(node) {
@@ -154,11 +138,11 @@ func listBlockedShards(m *plan.Map, node model.NodeID, observed *observation, om
 	return blocked
 }
 
-// isLostWithout reports whether each holder of shard but node is removed or has answered that it has no data.
+// isLostWithout reports whether each holder of shard but node is removed, is banned by records or has answered that it has no data.
 // Only RecreateShard makes such a shard usable.
-func (o *observation) isLostWithout(m *plan.Map, shard *plan.Shard, node model.NodeID) bool {
+func (o *observation) isLostWithout(m *plan.Map, shard *plan.Shard, node model.NodeID, records recoveryRecords) bool {
 	mayHaveData := func(holder model.NodeID) bool {
-		return holder != node && !o.responded[holder] && !m.GetNode(holder).Removed
+		return holder != node && !o.responded[holder] && !m.GetNode(holder).Removed && !records.hasLost(m.GetNode(holder).Identity)
 	}
 	return !slices.ContainsFunc(o.replicas[shard.ID], hasData) && !slices.ContainsFunc(shard.ListHolders(), mayHaveData)
 }

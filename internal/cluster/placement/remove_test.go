@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -93,19 +94,20 @@ func TestListBlockedShards_selectsShardsThatHaveNotDemotedTheNode(t *testing.T) 
 		"empty disk":          {replicaState{Node: 1}, true},
 	} {
 		observed := &observation{replicas: [][]replicaState{{test.first, follower}}}
-		require.Equal(t, test.isBlocked, len(listBlockedShards(m, 3, observed, false)) == 1, name)
-		require.Empty(t, listBlockedShards(m, 4, observed, true), name)
+		require.Equal(t, test.isBlocked, len(listBlockedShards(m, 3, observed)) == 1, name)
+		require.Empty(t, listBlockedShards(m, 4, observed), name)
 	}
 }
 
-func TestListBlockedShards_omitsShardWithoutAnotherCopyOnlyWithConsent(t *testing.T) {
-	m := &plan.Map{Nodes: []plan.Node{{ID: 1}, {ID: 2}, {ID: 3}}, Shards: []plan.Shard{{Replicas: []model.NodeID{1, 2, 3}}}}
+func TestObservation_IsLostWithout_ignoresRemovedAndBannedHolders(t *testing.T) {
+	m := &plan.Map{Nodes: []plan.Node{{ID: 1}, {ID: 2, Identity: plan.Identity{Name: "second"}}, {ID: 3}}, Shards: []plan.Shard{{Replicas: []model.NodeID{1, 2, 3}}}}
 	observed := &observation{responded: map[model.NodeID]bool{1: true}, replicas: [][]replicaState{{{Node: 1}}}}
-	require.Len(t, listBlockedShards(m, 3, observed, false), 1)
-	require.Len(t, listBlockedShards(m, 3, observed, true), 1, "node 2 may have data")
+	require.Len(t, listBlockedShards(m, 3, observed), 1)
+	require.False(t, observed.isLostWithout(m, &m.Shards[0], 3, nil), "node 2 may have data")
+	require.True(t, observed.isLostWithout(m, &m.Shards[0], 3, recoveryRecords{{Lost: []plan.Identity{m.Nodes[1].Identity}}}))
 	m.Nodes[1].Removed = true
-	require.Len(t, listBlockedShards(m, 3, observed, false), 1)
-	require.Empty(t, listBlockedShards(m, 3, observed, true))
+	require.Len(t, listBlockedShards(m, 3, observed), 1)
+	require.True(t, observed.isLostWithout(m, &m.Shards[0], 3, nil))
 }
 
 func TestService_RemoveNode_storesTheMapBeforeItReturns(t *testing.T) {
@@ -119,7 +121,11 @@ func TestService_RemoveNode_storesTheMapBeforeItReturns(t *testing.T) {
 	joined.Network.Close()
 	require.Eventually(t, func() bool { return gateway.RemoveNode(t.Context(), "joined") == nil }, time.Minute, 10*time.Millisecond)
 
-	stored, err := readMapFile(gateway.Directory.getCachePath())
-	require.NoError(t, err)
-	require.NotContains(t, stored.Map.ListMembers(), joined.self)
+	hasStoredRemoval := func(s *Service) bool {
+		stored, err := readMapFile(s.Directory.getCachePath())
+		require.NoError(t, err)
+		return !slices.Contains(stored.Map.ListMembers(), joined.self)
+	}
+	require.True(t, hasStoredRemoval(gateway))
+	require.True(t, slices.ContainsFunc(services, hasStoredRemoval), "the gateway can lose its disk")
 }

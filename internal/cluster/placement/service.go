@@ -154,6 +154,8 @@ func Start(config Config) *Service {
 	prepareReplicaMethod.Handle(mux, s.handlePrepareReplica)
 	forceRecoverMethod.Handle(mux, s.handleForceRecover)
 	storeRecoveriesMethod.Handle(mux, s.handleStoreRecoveries)
+	banFormerDiskMethod.Handle(mux, s.handleBanFormerDisk)
+	storeRemovalMethod.Handle(mux, s.handleStoreRemoval)
 	listUnreadableMethod.Handle(mux, s.handleListUnreadable)
 	listBrokenForksMethod.Handle(mux, s.handleListBrokenForks)
 	listSetAsideMethod.Handle(mux, s.handleListSetAside)
