@@ -17,7 +17,6 @@ import (
 	"net/url"
 	"reflect"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"gitfleet/api"
@@ -26,6 +25,9 @@ import (
 
 // DefaultRetryTimeout is the default of Config.RetryTimeout.
 const DefaultRetryTimeout = 30 * time.Second
+
+// defaultHeaderTimeout detects a paused node, which accepts connections and never answers.
+const defaultHeaderTimeout = 20 * time.Second
 
 const jsonType = "application/json"
 
@@ -38,15 +40,16 @@ type Config struct {
 	// all of them after a timeout, and up to three in total after another transient failure that took 5 s.
 	RetryTimeout time.Duration
 	// HTTPClient is optional. Its Timeout must be 0 if ref feeds or archives are streamed.
-	// Its CheckRedirect is ignored: a redirect is an error.
+	// Its CheckRedirect is ignored: a redirect is an error. Without a ResponseHeaderTimeout, an attempt waits 20 s for a response.
 	HTTPClient *http.Client
 }
 
 // Client is safe for concurrent use.
 type Client struct {
-	config Config
-	// urlIndex selects the URL of the next attempt, modulo their number.
-	urlIndex *atomic.Uint32
+	config   Config
+	rotation *urlRotation
+	// headerTimeout, unless it is 0, bounds the wait for a connection, and that for a response after the request is sent.
+	headerTimeout time.Duration
 	// idleTimeout bounds one blocked read or write of a body.
 	idleTimeout time.Duration
 	// repositoryID is the value of api.RepositoryIDHeader, or empty.
@@ -70,15 +73,18 @@ func New(config Config) (*Client, error) {
 	if config.HTTPClient == nil {
 		transport := http.DefaultTransport.(*http.Transport).Clone()
 		transport.MaxIdleConnsPerHost = transport.MaxIdleConns
-		// A paused node accepts connections and never answers.
-		transport.ResponseHeaderTimeout = 20 * time.Second
 		config.HTTPClient = &http.Client{Transport: transport}
 	}
 	// Following a redirect can turn a mutation into a GET, or send the token over plain HTTP.
 	httpClient := *config.HTTPClient
 	httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	config.HTTPClient = &httpClient
-	return &Client{config: config, urlIndex: new(atomic.Uint32), idleTimeout: httpidle.DefaultTimeout}, nil
+	c := &Client{config: config, headerTimeout: defaultHeaderTimeout, idleTimeout: httpidle.DefaultTimeout}
+	c.rotation = &urlRotation{urls: baseURLs, silentUntil: map[string]time.Time{}}
+	if transport, isStandard := httpClient.Transport.(*http.Transport); isStandard {
+		c.headerTimeout = cmp.Or(transport.ResponseHeaderTimeout, c.headerTimeout)
+	}
+	return c, nil
 }
 
 // WithToken returns a client that shares the connections of c and sends token.
@@ -95,18 +101,18 @@ func (c *Client) WithRepositoryID(id string) *Client {
 	return &copied
 }
 
-// withoutResponseTimeout returns a client that replaces the ResponseHeaderTimeout of an *http.Transport with probes of the server.
+// withoutResponseTimeout returns a client that replaces the timeouts for a response header with probes of the server.
 func (c *Client) withoutResponseTimeout() (waiting *Client, closeConnections func()) {
-	shared, isStandard := c.config.HTTPClient.Transport.(*http.Transport)
-	if !isStandard {
-		return c, func() {}
+	transport, closeConnections := cmp.Or(c.config.HTTPClient.Transport, http.DefaultTransport), func() {}
+	if shared, isStandard := transport.(*http.Transport); isStandard {
+		cloned := shared.Clone()
+		cloned.ResponseHeaderTimeout, cloned.MaxConnsPerHost = 0, 0 // A probe needs a connection of its own.
+		transport, closeConnections = cloned, cloned.CloseIdleConnections
 	}
-	transport := shared.Clone()
-	transport.ResponseHeaderTimeout, transport.MaxConnsPerHost = 0, 0 // A probe needs a connection of its own.
 	waiting = new(*c)
-	waiting.config.HTTPClient = new(*c.config.HTTPClient)
+	waiting.config.HTTPClient, waiting.headerTimeout = new(*c.config.HTTPClient), 0
 	waiting.config.HTTPClient.Transport = probingTransport{transport, c.idleTimeout}
-	return waiting, transport.CloseIdleConnections
+	return waiting, closeConnections
 }
 
 // CloseIdleConnections closes the connections that c keeps for later calls. c remains usable.
@@ -169,7 +175,7 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, r *request) (*htt
 		// none, which would hide an unanswered attempt from retryAttempts.
 		httpRequest.Body, httpRequest.GetBody = io.NopCloser(bytes.NewReader(r.body)), nil
 	}
-	response, err := httpidle.SendRequest(c.config.HTTPClient.Do, httpRequest, c.idleTimeout)
+	response, err := httpidle.SendRequest(c.sendWithHeaderTimeout, httpRequest, c.idleTimeout)
 	if err != nil {
 		return nil, err
 	}

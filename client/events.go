@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
@@ -59,7 +61,6 @@ func (c *Client) watchFeed(ctx context.Context, path string, query url.Values, y
 		var err error
 		for err == nil {
 			if err = feed.readConnection(ctx); err == nil {
-				c.urlIndex.Add(1)
 				err = sleepFor(ctx, initialBackoff)
 			}
 		}
@@ -79,16 +80,25 @@ type refFeed struct {
 
 // readConnection returns nil if the feed should continue on a new connection.
 func (f *refFeed) readConnection(ctx context.Context) error {
-	body, err := f.client.openStream(ctx, f.path, f.query, "text/event-stream")
+	var response *http.Response
+	var feedURL string
+	err := f.client.retryAttempts(ctx, false, func(baseURL string) (err error) {
+		feedURL = baseURL
+		response, err = f.client.sendOnce(ctx, baseURL, &request{method: http.MethodGet, path: f.path, query: f.query, mediaTypes: []string{"text/event-stream"}}) //nolint:bodyclose // It is closed below.
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	reader := bufio.NewReader(body)
+	defer response.Body.Close()
+	reader := bufio.NewReader(response.Body)
 	var eventType string
 	for err == nil {
 		line, readErr := reader.ReadString('\n')
 		if readErr != nil {
+			if ctx.Err() == nil {
+				f.client.rotation.recordFailure(feedURL, os.IsTimeout(readErr))
+			}
 			return nil
 		}
 		// The server sends the type before the data, and the data as one line.
@@ -100,6 +110,7 @@ func (f *refFeed) readConnection(ctx context.Context) error {
 		}
 	}
 	if failure, ok := errors.AsType[*Error](err); ok && failure.Retryable {
+		f.client.rotation.recordFailure(feedURL, false)
 		return nil
 	}
 	return err

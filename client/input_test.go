@@ -42,7 +42,7 @@ func TestClient_refusesInvalidUTF8(t *testing.T) {
 func TestClient_triesEachURLAfterATimeout(t *testing.T) {
 	runScript(t, nil, func(t *testing.T, c *Client, _ *scriptedTransport) {
 		var triedURLs []string
-		c.config.URLs = []string{"http://silent", "http://refusing", "http://third"}
+		c.rotation.urls = []string{"http://silent", "http://refusing", "http://third"}
 		require.Error(t, c.retryAttempts(t.Context(), false, func(baseURL string) error {
 			triedURLs = append(triedURLs, baseURL)
 			if baseURL == "http://refusing" {
@@ -51,7 +51,7 @@ func TestClient_triesEachURLAfterATimeout(t *testing.T) {
 			time.Sleep(2 * DefaultRetryTimeout)
 			return os.ErrDeadlineExceeded
 		}))
-		require.Equal(t, c.config.URLs, triedURLs)
+		require.Equal(t, c.rotation.urls, triedURLs)
 	})
 }
 
@@ -72,7 +72,7 @@ func TestClient_triesThreeURLsAfterASlowFailure(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			runScript(t, nil, func(t *testing.T, c *Client, _ *scriptedTransport) {
 				var triedURLs []string
-				c.config.URLs, c.config.RetryTimeout = urls[:test.urlCount], test.retryTimeout
+				c.rotation.urls, c.config.RetryTimeout = urls[:test.urlCount], test.retryTimeout
 				require.Error(t, c.retryAttempts(t.Context(), true, func(baseURL string) error {
 					triedURLs = append(triedURLs, baseURL)
 					time.Sleep(test.duration)

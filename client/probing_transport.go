@@ -12,8 +12,8 @@ const probeInterval = 10 * time.Second
 
 // probingTransport waits for a response header for as long as the server answers GET /healthz within timeout.
 type probingTransport struct {
-	*http.Transport
-	timeout time.Duration
+	transport http.RoundTripper
+	timeout   time.Duration
 }
 
 // RoundTrip needs a request whose context ends with its response, as that of httpidle.SendRequest does.
@@ -28,7 +28,7 @@ func (t probingTransport) RoundTrip(request *http.Request) (*http.Response, erro
 			}
 		}
 	}()
-	return t.Transport.RoundTrip(request.WithContext(ctx))
+	return t.transport.RoundTrip(request.WithContext(ctx))
 }
 
 // isSilent is false for any response and for a refused connection: a stopping node still completes its requests.
@@ -40,7 +40,7 @@ func (t probingTransport) isSilent(ctx context.Context, origin string) bool {
 		return false
 	}
 	for { // A dial or a TLS handshake has a shorter timeout.
-		response, err := t.Transport.RoundTrip(request)
+		response, err := t.transport.RoundTrip(request)
 		if err == nil {
 			response.Body.Close()
 		}

@@ -10,7 +10,7 @@ import (
 // GetRemote returns the Git URL of the repository name under the configured URL that the client
 // currently uses. Unlike api.Repository.Remote, it does not depend on a response.
 func (c *Client) GetRemote(name string) string {
-	return formatRemote(c.getBaseURL(c.urlIndex.Load()), name)
+	return formatRemote(c.rotation.listURLs()[0], name)
 }
 
 // RetryPush calls push with the Git URL of the repository name, and repeats it on the next URL like a

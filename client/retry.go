@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -27,9 +28,11 @@ type failureKind int
 const (
 	// rejected is final. It says nothing about an unanswered attempt, which a paused node may still apply.
 	rejected failureKind = iota
-	// unverified is final: a success or a server error that no node is known to have sent.
+	// unverified is final: a server error, or a success that no node is known to have sent.
 	// A mutation may have been applied.
 	unverified
+	// untrusted is final once every URL has had it, and nothing was sent: the TLS handshake has failed for good.
+	untrusted
 	// refused is transient, and nothing was applied.
 	refused
 	// unanswered is transient, and a mutation may have been applied.
@@ -50,7 +53,7 @@ func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
 			return refused, failure.retryAfter
 		}
 		switch class := failure.StatusCode / 100; {
-		case failure.Code != "":
+		case failure.Code != "" && failure.StatusCode != http.StatusInternalServerError:
 			return rejected, 0
 		case class == 3 || class == 4:
 			return rejected, 0
@@ -58,7 +61,7 @@ func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
 		return unverified, 0
 	}
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok || errors.Is(err, http.ErrSchemeMismatch) {
-		return rejected, 0
+		return untrusted, 0
 	}
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
 		return refused, 0
@@ -78,23 +81,33 @@ func IsRefused(err error) bool {
 func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt func(baseURL string) error) error {
 	deadline := time.Now().Add(c.config.RetryTimeout)
 	mayBeApplied, attemptCount, minAttemptCount := false, 0, 0
+	urls, untrustedURLs := c.rotation.listURLs(), map[string]bool{}
 	var lastResponse *Error
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		index, startTime := c.urlIndex.Load(), time.Now()
-		err := attempt(c.getBaseURL(index))
+		baseURL, startTime := urls[attemptCount%len(urls)], time.Now()
+		err := attempt(baseURL)
 		if err == nil {
+			if attemptCount > 0 {
+				c.rotation.recordSuccess(baseURL)
+			}
 			return nil
+		}
+		// The error of a node may concern only this call, and a cancellation does. Neither must send the others to a worse URL.
+		if GetCode(err) == "" && !errors.Is(ctx.Err(), context.Canceled) || time.Since(startTime) >= slowAttemptDuration {
+			c.rotation.recordFailure(baseURL, os.IsTimeout(err) && ctx.Err() == nil)
 		}
 		kind, retryAfter := classifyFailure(err)
 		mayBeApplied = mayBeApplied || isMutation && (kind == unanswered || kind == unverified)
-		if kind == rejected || kind == unverified {
+		if kind == untrusted {
+			untrustedURLs[baseURL] = true
+		}
+		if kind == rejected || kind == unverified || !slices.ContainsFunc(urls, func(other string) bool { return !untrustedURLs[other] }) {
 			return describeOutcome(err, mayBeApplied)
 		}
-		c.urlIndex.CompareAndSwap(index, index+1)
 		attemptCount++
 		// A silent or isolated node can use up the retry timeout in one attempt.
-		if os.IsTimeout(err) {
-			minAttemptCount = len(c.config.URLs)
+		if os.IsTimeout(err) || kind == untrusted {
+			minAttemptCount = len(urls)
 		} else if time.Since(startTime) >= slowAttemptDuration {
 			minAttemptCount = max(minAttemptCount, slowAttemptURLCount)
 		}
@@ -104,7 +117,7 @@ func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt fun
 		} else if lastResponse != nil {
 			err = fmt.Errorf("%w; the response to an earlier attempt was: %s", err, lastResponse.Error())
 		}
-		hasUntriedURL := attemptCount < min(minAttemptCount, len(c.config.URLs))
+		hasUntriedURL := attemptCount < min(minAttemptCount, len(urls))
 		if delay := retryAfter + backoff/2 + rand.N(backoff/2); time.Until(deadline) > delay || hasUntriedURL {
 			if err = sleepFor(ctx, delay); err == nil {
 				continue
@@ -113,8 +126,6 @@ func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt fun
 		return describeOutcome(err, mayBeApplied)
 	}
 }
-
-func (c *Client) getBaseURL(index uint32) string { return c.config.URLs[int(index)%len(c.config.URLs)] }
 
 // describeOutcome returns the error of a call whose last attempt failed with err.
 func describeOutcome(err error, mayBeApplied bool) error {

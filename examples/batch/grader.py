@@ -33,7 +33,7 @@ def follow_submissions(fleet: gitfleet.Client, namespace: str, partition: str, c
     with fleet.stream_namespace_events(
         namespace, cursor=cursor, partition=partition, ref_prefix=SUBMISSION_PREFIX
     ) as feed:
-        for event in feed:
+        for event in feed.iterate_with_progress():  # Without submissions, the stored cursor would expire.
             for update in event.updates:
                 if event.repo and event.repo_id and update.new:
                     client = fleet.with_repository_id(event.repo_id)  # Another repository can take the name.

@@ -195,10 +195,12 @@ async def test_unknown_outcome_is_resolved_by_its_key(fleet: AsyncClient, cluste
     assert (await fleet.create_repository(name=name, idempotency_key=unknown.value.idempotency_key)).id == applied.id
 
 
-async def test_untrusted_certificate_is_not_retried(cluster: Cluster, namespace: str) -> None:
-    async with AsyncClient([cluster.untrusted_url, *cluster.urls], cluster.admin_token) as client:
+async def test_untrusted_certificate_is_retried_only_on_other_urls(cluster: Cluster, namespace: str) -> None:
+    async with AsyncClient(cluster.untrusted_url, cluster.admin_token, retry_timeout=3600) as client:
         with pytest.raises(gitfleet.NotAppliedError, match="CERTIFICATE_VERIFY_FAILED"):
             await client.create_repository(name=f"{namespace}/new")
+    async with AsyncClient([cluster.untrusted_url, *cluster.urls], cluster.admin_token) as client:
+        assert (await client.create_repository(name=f"{namespace}/new")).name == f"{namespace}/new"
 
 
 async def test_feed_resumes_at_a_stored_cursor(fleet: AsyncClient, repo: str) -> None:

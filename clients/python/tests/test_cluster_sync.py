@@ -194,10 +194,12 @@ def test_unknown_outcome_is_resolved_by_its_key(fleet: Client, cluster: Cluster,
     assert (fleet.create_repository(name=name, idempotency_key=unknown.value.idempotency_key)).id == applied.id
 
 
-def test_untrusted_certificate_is_not_retried(cluster: Cluster, namespace: str) -> None:
-    with Client([cluster.untrusted_url, *cluster.urls], cluster.admin_token) as client:
+def test_untrusted_certificate_is_retried_only_on_other_urls(cluster: Cluster, namespace: str) -> None:
+    with Client(cluster.untrusted_url, cluster.admin_token, retry_timeout=3600) as client:
         with pytest.raises(gitfleet.NotAppliedError, match="CERTIFICATE_VERIFY_FAILED"):
             client.create_repository(name=f"{namespace}/new")
+    with Client([cluster.untrusted_url, *cluster.urls], cluster.admin_token) as client:
+        assert (client.create_repository(name=f"{namespace}/new")).name == f"{namespace}/new"
 
 
 def test_feed_resumes_at_a_stored_cursor(fleet: Client, repo: str) -> None:

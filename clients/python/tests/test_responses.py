@@ -13,7 +13,7 @@ from gitfleet import Client
 from gitfleet._response import EventParser
 
 NODE_HEADERS = {"X-Request-Id": "r1"}
-Outcome = httpx.Response | httpx.RequestError
+Outcome = httpx.Response | Exception
 
 
 def script_client(

@@ -11,6 +11,7 @@ from typing import Self
 import httpx
 
 from .. import models
+from .._process import ProcessLocalClient
 from .._request import (
     OMITTED,
     Omitted,
@@ -27,7 +28,7 @@ from .transport import AsyncTransport
 
 
 class AsyncClient(AsyncOperations):
-    """Calls gitfleet's REST API, and is safe for concurrent use.
+    """Calls gitfleet's REST API, and is safe for concurrent use and across fork().
 
     Every mutation has an idempotency key, so the client can repeat it on the next URL without applying it twice.
     """
@@ -50,17 +51,19 @@ class AsyncClient(AsyncOperations):
 
         idle_timeout: The seconds for which an attempt waits for the next bytes of a response.
 
-        http_client: Supplies TLS and proxy settings. The caller closes it. Its transport must not resend requests.
+        http_client: Supplies TLS and proxy settings. The caller closes it. Its transport must not resend requests,
+        and only one process can use it.
         """
         base_urls = [parse_base_url(url) for url in (urls.split(",") if isinstance(urls, str) else urls)]
         if not base_urls:
             raise InvalidError("urls is empty")
         headers = {"Authorization": format_authorization(token)}
-        self._owns_http_client = http_client is None
+        self._owns_http_client = True
         # Each feed occupies a connection, so a limit on their number could block every other call.
         # More idle connections make httpx's pool slower: see journal/design/python-client.md.
-        http_client = http_client or httpx.AsyncClient(limits=httpx.Limits(max_keepalive_connections=20))
-        self._transport = AsyncTransport(http_client, URLRotation(base_urls), headers, retry_timeout, idle_timeout)
+        limits = httpx.Limits(max_keepalive_connections=20)
+        http_clients = ProcessLocalClient(http_client, lambda: httpx.AsyncClient(limits=limits))
+        self._transport = AsyncTransport(http_clients, URLRotation(base_urls), headers, retry_timeout, idle_timeout)
 
     async def __aenter__(self) -> Self:
         return self
@@ -70,8 +73,8 @@ class AsyncClient(AsyncOperations):
 
     async def aclose(self) -> None:
         """Closes the connections, unless they belong to another client."""
-        if self._owns_http_client:
-            await self._transport.http_client.aclose()
+        if self._owns_http_client and (http_client := self._transport.http_clients.find_created_client()):
+            await http_client.aclose()
 
     def with_token(self, token: str) -> Self:
         """Returns a client that shares the connections of this one and sends token."""

@@ -208,8 +208,8 @@ class AsyncOperations:
         purge: Delete without a restore window, or end the window of a deleted repository. Needs a namespace
         token.
 
-        if_unwritten: Delete without a restore window, but answer 409 for a fork or a repository that was
-        written to.
+        if_unwritten: Delete without a restore window, but answer 409 for a fork or a repository that has
+        ever had a ref.
         """
         request = Request(
             "DELETE",

@@ -1,14 +1,17 @@
 """Sends the attempts of a request."""
 
 import asyncio
+import os
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from time import monotonic
 from typing import TypeVar
 
 import httpx
 
+from .._process import ProcessLocalClient, check_process
 from .._request import Request
 from .._response import (
     MAX_ERROR_BYTES,
@@ -20,7 +23,8 @@ from .._response import (
     is_node_success,
     secure_remotes,
 )
-from .._retry import AttemptError, RetryState, URLRotation, classify_transport_error
+from .._retry import TRANSPORT_ERRORS, AttemptError, RetryState, URLRotation, classify_transport_error
+from .._waiting import PROBE_INTERVAL, AsyncWatchdog, CancellationGuard
 from ..errors import UnavailableError
 
 ResultT = TypeVar("ResultT")
@@ -31,7 +35,7 @@ SLOW_REQUEST_TIMEOUT = 900.0
 
 @dataclass(frozen=True)
 class AsyncTransport:
-    http_client: httpx.AsyncClient
+    http_clients: ProcessLocalClient[httpx.AsyncClient]
     rotation: URLRotation
     headers: dict[str, str] = field(repr=False)
     retry_timeout: float
@@ -52,30 +56,60 @@ class AsyncTransport:
             headers["Idempotency-Key"] = request.idempotency_key
         idle_timeout = max(self.idle_timeout, SLOW_REQUEST_TIMEOUT) if request.is_slow else self.idle_timeout
         timeout = httpx.Timeout(idle_timeout, connect=CONNECT_TIMEOUT)
-        state = RetryState(len(self.rotation.urls), self.retry_timeout, request.idempotency_key)
+        http_client, guard = self.http_clients.get_client(), CancellationGuard()
+        state = RetryState(self.rotation, self.retry_timeout, request.idempotency_key)
         while True:
-            url_index, start_time = self.rotation.index, monotonic()
+            url_index, start_time = state.get_url_index(), monotonic()
             base_url = self.rotation.urls[url_index]
-            attempt = self.http_client.build_request(
+            attempt = http_client.build_request(
                 request.method, base_url + target, content=body, headers=headers, timeout=timeout
             )
             try:
-                # Following a redirect can turn a mutation into a GET, or send the token over plain HTTP.
-                response = await self.http_client.send(attempt, stream=True, follow_redirects=False)
+                if request.is_slow:
+                    response = await AsyncWatchdog.wait_for_response(
+                        partial(self._send_once, attempt),
+                        partial(self._probe_server, base_url),
+                        min(PROBE_INTERVAL, self.idle_timeout),
+                    )
+                else:
+                    response = await self._send_once(attempt)
                 try:
                     if not is_node_success(request, response):
                         raise classify_response(response, await read_error_body(response))
-                    return await read_response(response, url_index)
+                    result = await read_response(response, url_index)
                 except BaseException:
                     await response.aclose()
                     raise
-            except httpx.RequestError as cause:
+                state.record_success()
+                return result
+            except TRANSPORT_ERRORS as cause:
                 failure = classify_transport_error(cause, base_url)
             except AttemptError as cause:
                 failure = cause
-            if failure.is_transient:
-                self.rotation.advance_from(url_index)
+            guard.raise_if_cancelled()
             await asyncio.sleep(state.plan_retry(failure, monotonic() - start_time))
+
+    async def _send_once(self, attempt: httpx.Request) -> httpx.Response:
+        guard = CancellationGuard()
+
+        async def trace_event(name: str, _: object) -> None:
+            if name.endswith(".send_request_headers.started"):
+                guard.raise_if_cancelled()
+
+        attempt.extensions["trace"] = trace_event
+        # Following a redirect can turn a mutation into a GET, or send the token over plain HTTP.
+        return await self.http_clients.get_client().send(attempt, stream=True, follow_redirects=False)
+
+    async def _probe_server(self, base_url: str) -> None:
+        """Raises only after a timeout: a stopping node refuses connections, but completes its requests."""
+        probe = self.http_clients.get_client().build_request("GET", base_url + "/healthz", timeout=self.idle_timeout)
+        try:
+            await (await self._send_once(probe)).aclose()
+        except (httpx.ConnectTimeout, httpx.ReadTimeout) as cause:
+            # The request was sent, so the error must not be that of a connection attempt.
+            raise httpx.ReadTimeout(f"GET /healthz had no response within {self.idle_timeout} s") from cause
+        except TRANSPORT_ERRORS:
+            pass
 
     async def fetch_model(self, request: Request, model_class: type[ModelT]) -> ModelT:
         async def read_model(response: httpx.Response, url_index: int) -> ModelT:
@@ -102,13 +136,16 @@ class AsyncTransport:
     @asynccontextmanager
     async def open_download(self, request: Request) -> AsyncGenerator[AsyncIterator[bytes], None]:
         response, url_index = await self.open_response(request)
+        process_id = os.getpid()
 
         async def iterate_download() -> AsyncIterator[bytes]:
             try:
+                check_process(process_id)
                 async for chunk in iterate_chunks(response):
                     yield chunk
-            except httpx.RequestError as cause:
-                self.rotation.advance_from(url_index)
+                    check_process(process_id)
+            except TRANSPORT_ERRORS as cause:
+                self.rotation.record_failure(url_index, is_silent=isinstance(cause, httpx.TimeoutException))
                 raise UnavailableError(f"the download of {request.path} was interrupted: {cause!r}") from cause
 
         try:

@@ -12,6 +12,7 @@ from typing import Self
 import httpx
 
 from .. import models
+from .._process import ProcessLocalClient
 from .._request import (
     OMITTED,
     Omitted,
@@ -28,7 +29,7 @@ from .transport import Transport
 
 
 class Client(Operations):
-    """Calls gitfleet's REST API, and is safe for concurrent use.
+    """Calls gitfleet's REST API, and is safe for concurrent use and across fork().
 
     Every mutation has an idempotency key, so the client can repeat it on the next URL without applying it twice.
     """
@@ -51,17 +52,19 @@ class Client(Operations):
 
         idle_timeout: The seconds for which an attempt waits for the next bytes of a response.
 
-        http_client: Supplies TLS and proxy settings. The caller closes it. Its transport must not resend requests.
+        http_client: Supplies TLS and proxy settings. The caller closes it. Its transport must not resend requests,
+        and only one process can use it.
         """
         base_urls = [parse_base_url(url) for url in (urls.split(",") if isinstance(urls, str) else urls)]
         if not base_urls:
             raise InvalidError("urls is empty")
         headers = {"Authorization": format_authorization(token)}
-        self._owns_http_client = http_client is None
+        self._owns_http_client = True
         # Each feed occupies a connection, so a limit on their number could block every other call.
         # More idle connections make httpx's pool slower: see journal/design/python-client.md.
-        http_client = http_client or httpx.Client(limits=httpx.Limits(max_keepalive_connections=20))
-        self._transport = Transport(http_client, URLRotation(base_urls), headers, retry_timeout, idle_timeout)
+        limits = httpx.Limits(max_keepalive_connections=20)
+        http_clients = ProcessLocalClient(http_client, lambda: httpx.Client(limits=limits))
+        self._transport = Transport(http_clients, URLRotation(base_urls), headers, retry_timeout, idle_timeout)
 
     def __enter__(self) -> Self:
         return self
@@ -71,8 +74,8 @@ class Client(Operations):
 
     def close(self) -> None:
         """Closes the connections, unless they belong to another client."""
-        if self._owns_http_client:
-            self._transport.http_client.close()
+        if self._owns_http_client and (http_client := self._transport.http_clients.find_created_client()):
+            http_client.close()
 
     def with_token(self, token: str) -> Self:
         """Returns a client that shares the connections of this one and sends token."""
