@@ -232,6 +232,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A worker stopped before exec hung its node](bugs/child-stopped-before-exec.md)
 - [Commands gave up after a node that was cut off from its peers](bugs/client-isolated-first-node.md)
 - [The Go client dropped a key, replaced bytes and skipped URLs](bugs/client-key-text-and-silent-node.md)
+- [The clients stayed on a faulty URL, or returned to it](bugs/clients-stay-on-faulty-url.md)
 - [A collection removed the fork point](bugs/collected-fork-point.md)
 - [`retaining_fork_names` named forks without a removed object](bugs/collected-gaps.md)
 - [`repo gc` waited forever for a paused node](bugs/collection-on-paused-node.md)
@@ -417,6 +418,8 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A purge with the id of a deleted repository left it restorable](bugs/purge-with-id-of-deleted-repository.md)
 - [A power loss brought back the database of a purged repository](bugs/purged-database-after-power-loss.md)
 - [An expired token could finish a push for hours](bugs/push-after-token-expiry.md)
+- [Python processes received each other's forks and tokens](bugs/python-client-after-fork.md)
+- [The Python client lost cancellations, raised raw TLS errors and hung on a paused node](bugs/python-client-waits.md)
 - [`compare` was quadratic for two edited lines](bugs/quadratic-comparison.md)
 - [The landing after a merging pull took quadratic work](bugs/quadratic-merging-pull.md)
 - [The quota miscounted copied data](bugs/quota-of-copies.md)

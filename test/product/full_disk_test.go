@@ -40,7 +40,7 @@ func TestFullDisksAllowEveryStepThatFreesSpace(t *testing.T) {
 	setFailpoint(failpoint.LowDiskSpace)
 	testcluster.WaitUntil(t, func() error {
 		if response := f.Nodes[0].Send("PUT", path+"/refs/tags/probe", api.RefRequest{Target: keptTip}); response.StatusCode != http.StatusTooManyRequests {
-			f.Nodes[0].Send("DELETE", path+"/refs/tags/probe?expected_id="+keptTip, nil)
+			_ = f.Nodes[0].Send("DELETE", path+"/refs/tags/probe?expected_id="+keptTip, nil)
 			return response
 		}
 		return nil
