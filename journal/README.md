@@ -362,6 +362,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The server took other files for LFS pointers than git-lfs does](bugs/lfs-pointer-parser.md)
 - [Pushes and merges confused stored LFS pointers with reachable ones](bugs/lfs-pointers-stored-or-reachable.md)
 - [An update from the parent lost LFS objects of a fork](bugs/lfs-update-from-parent.md)
+- [One namespace's backlog in the limiter took all connections of a node](bugs/limiter-waiters-take-connections.md)
 - [`compare` called text files binary during an upgrade](bugs/line-counts-during-upgrade.md)
 - [One long branch name broke every pull](bugs/long-ref-component.md)
 - [A node could exit without its fatal message](bugs/lost-fatal-message.md)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gitfleet/internal/gateway/gitservice"
+	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
@@ -54,6 +55,9 @@ func (s *Server) readUsage(c *call, listsPositions bool) (shardapi.Usage, error)
 // holds a slot for broadcasts until it responds.
 func (s *Server) admitBroadcastRead(c *call, recordCount int) error {
 	cost := limiter.RequestCost + limiter.EstimateMessageCost(recordCount*listedRecordBytes)
+	if c.request.Method == http.MethodGet { // A change does not end with its connection.
+		defer httpserver.CancelOnDisconnect(c.writer)()
+	}
 	return c.Reservation.EnterBroadcast(c.ctx, s.git.Admission.BroadcastReads, c.getCallerKey(), func(ctx context.Context) error {
 		return limiter.Get().AdmitSharedRequest(ctx, scheduler.NewKey(c.getCallerName()+"/broadcast "+c.Endpoint), cost)
 	})

@@ -65,6 +65,7 @@ type Controller struct {
 	// transfers admits the requests whose pace the client sets. They leave half of the connections to others.
 	transfers *scheduler.Queue
 	buffers   *bufferPool
+	waiters   waiterTable
 }
 
 // NewController returns a controller sized for this process. Its temporary files are in directory.
@@ -96,6 +97,7 @@ func NewControllerWithLimiter(directory string, load *limiter.Limiter) *Controll
 			Timeout: 30 * time.Second, Reclaim: scheduler.PreemptLargest, Quantum: 250 * time.Millisecond,
 		}),
 		buffers: newBufferPool(directory, budget.SpooledBlocks.GetBytes(), maxBufferFileBytes),
+		waiters: waiterTable{capacity: int32(connlimit.GetClientLimit() / 2)},
 	}
 }
 

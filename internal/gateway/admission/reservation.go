@@ -53,11 +53,18 @@ func (t *Reservation) UseOwnAccount() { t.key.Repository = rand.Uint64() }
 
 // ChargeRepository precedes the first Enter of a request for a repository. It waits if the
 // repository's clients send requests without a pause. callCount is the number of calls that the request makes to owners.
-func (t *Reservation) ChargeRepository(ctx context.Context, callCount int) (err error) {
+func (t *Reservation) ChargeRepository(ctx context.Context, callCount int) error {
 	start := time.Now()
-	t.request, err = t.controller.limiter.BeginClientRequest(ctx, t.key, callCount)
-	t.limiterWait = time.Since(start)
-	return err
+	defer func() { t.limiterWait = time.Since(start) }()
+	return t.controller.waiters.runWait(ctx, t.key, func(ctx context.Context) (err error) {
+		t.request, err = t.controller.limiter.BeginClientRequest(ctx, t.key, callCount)
+		return err
+	})
+}
+
+// ChargeSharedAccount is ChargeRepository for a request that no repository pays for. It precedes UseOwnAccount.
+func (t *Reservation) ChargeSharedAccount(ctx context.Context, cost time.Duration) error {
+	return t.controller.waiters.runWait(ctx, t.key, func(ctx context.Context) error { return t.controller.limiter.AdmitSharedRequest(ctx, t.key, cost) })
 }
 
 // Enter gives up the current slot, if any, and takes one of class.
@@ -87,15 +94,16 @@ func (t *Reservation) EnterUpload(ctx context.Context, isLong bool) error {
 
 // EnterBroadcast gives up the current slot, and takes one of queue for key once charge has succeeded.
 // The wait in charge counts against limiter.MaxGatewayWait.
-func (t *Reservation) EnterBroadcast(ctx context.Context, queue *scheduler.Queue, key scheduler.Key, charge func(context.Context) error) (err error) {
+func (t *Reservation) EnterBroadcast(ctx context.Context, queue *scheduler.Queue, key scheduler.Key, charge func(context.Context) error) error {
 	t.releaseSlot()
 	ctx, cancel := context.WithTimeout(ctx, limiter.MaxGatewayWait)
 	defer cancel()
-	if err := charge(ctx); err != nil {
+	return t.controller.waiters.runWait(ctx, key, func(ctx context.Context) (err error) {
+		if err = charge(ctx); err == nil {
+			t.slot, err = queue.Acquire(ctx, scheduler.Request{Key: key})
+		}
 		return err
-	}
-	t.slot, err = queue.Acquire(ctx, scheduler.Request{Key: key})
-	return err
+	})
 }
 
 func (t *Reservation) acquireSlot(ctx context.Context, queue *scheduler.Queue, request scheduler.Request) (err error) {

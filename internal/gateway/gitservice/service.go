@@ -142,19 +142,20 @@ func (c *Call) Admit(ctx context.Context, load Load) (err error) {
 	if err != nil {
 		return err
 	}
-	if c.Reservation = c.Admission.NewReservation(ctx, key); class.hasOwnSlotAccount {
-		c.Reservation.UseOwnAccount()
-	}
+	c.Reservation = c.Admission.NewReservation(ctx, key)
 	switch {
 	case class.queue == noQueue:
 		return nil
 	case isShared:
-		err = limiter.Get().AdmitSharedRequest(ctx, scheduler.NewKey(key), load.SharedCost)
+		err = c.Reservation.ChargeSharedAccount(ctx, load.SharedCost)
 	default:
 		err = c.Reservation.ChargeRepository(ctx, class.callCount)
 	}
 	if err != nil || class.queue == continuationQueue {
 		return err
+	}
+	if class.hasOwnSlotAccount {
+		c.Reservation.UseOwnAccount()
 	}
 	return c.enterQueue(ctx)
 }
