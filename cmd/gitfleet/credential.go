@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -31,12 +32,12 @@ func newCredentialCommand() *cobra.Command {
 }
 
 func (s *session) isServer(scheme, host string) bool {
+	return slices.ContainsFunc(s.config.URLs, func(text string) bool { return hasOrigin(text, scheme, host) })
+}
+
+// hasOrigin reports whether the URL text has scheme and host, with or without the default port.
+func hasOrigin(text, scheme, host string) bool {
 	defaultPort := map[string]string{"http": ":80", "https": ":443"}[scheme]
-	for _, text := range s.config.URLs {
-		if parsed, err := url.Parse(strings.TrimSpace(text)); err == nil && parsed.Scheme == scheme &&
-			strings.EqualFold(strings.TrimSuffix(parsed.Host, defaultPort), strings.TrimSuffix(host, defaultPort)) {
-			return true
-		}
-	}
-	return false
+	parsed, err := url.Parse(strings.TrimSpace(text))
+	return err == nil && parsed.Scheme == scheme && strings.EqualFold(strings.TrimSuffix(parsed.Host, defaultPort), strings.TrimSuffix(host, defaultPort))
 }

@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newRepoCommand(), newRefCommand(), newTokenCommand(), newCredentialCommand(), newBackupCommand(), newSalvageCommand())
 	root.AddCommand(newWorkspaceCommand())
 	root.AddCommand(newStatusCommand(), newMaintenanceCommand(), newDrainCommand(), newRemoveCommand(), newForceRecoverCommand(), newRecreateShardCommand())
+	requireDecimalFlags(root)
 	refuseRepeatedFlags(root)
 	return root
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"math"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -21,8 +20,11 @@ func newByteSize(target *int64, defaultValue int64) *byteSize {
 }
 
 func (b *byteSize) Set(text string) error {
-	value, err := humanize.ParseBytes(text)
-	if err != nil || value < humanize.MiByte || value > math.MaxInt64 {
+	var value byteCount
+	if err := value.Set(text); err != nil {
+		return err
+	}
+	if value < humanize.MiByte {
 		return errors.New("expected a size of at least 1MiB, such as 512MiB or 10GB")
 	}
 	*b = byteSize(value)

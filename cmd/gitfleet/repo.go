@@ -34,7 +34,7 @@ func newRepoCommand() *cobra.Command {
 func newRepoCreateCommand() *cobra.Command {
 	input := api.CreateRequest{Access: api.AccessWrite}
 	command := newClientCommand("create NAMESPACE/NAME", "Create an empty repository", func(s *session, arguments []string) (err error) {
-		if input.Name, err = parseRepositoryName(arguments[0]); err != nil {
+		if input.Name, err = s.resolveRepositoryName(arguments[0]); err != nil {
 			return err
 		}
 		return s.printRepository(s.client.CreateRepository(s.ctx, input))
@@ -106,7 +106,7 @@ func newRepoUsageCommand() *cobra.Command {
 
 func newRepoShowCommand() *cobra.Command {
 	return newClientCommand("show NAMESPACE/NAME", "Show a repository", func(s *session, arguments []string) error {
-		name, err := parseRepositoryName(arguments[0])
+		name, err := s.resolveRepositoryName(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -122,7 +122,7 @@ func newRepoUpdateCommand() *cobra.Command {
 	var labels labelMap
 	var command *cobra.Command
 	command = newClientCommand("update NAMESPACE/NAME", "Change the settings of a repository", func(s *session, arguments []string) error {
-		name, err := parseRepositoryName(arguments[0])
+		name, err := s.resolveRepositoryName(arguments[0])
 		if err != nil {
 			return err
 		}

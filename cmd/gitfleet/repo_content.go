@@ -21,7 +21,7 @@ const revisionHelp = "a branch, tag or commit id (default: the default branch)"
 // newRepositoryCommand is newClientCommand for a subcommand whose first argument is a repository.
 func newRepositoryCommand(usage, summary string, run func(s *session, name string, arguments []string) error) *cobra.Command {
 	return newClientCommand(usage, summary, func(s *session, arguments []string) error {
-		name, err := parseRepositoryName(arguments[0])
+		name, err := s.resolveRepositoryName(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -63,7 +63,7 @@ func newRepoMergeCommand() *cobra.Command {
 	var input api.MergeRequest
 	command := newRepositoryCommand("merge NAMESPACE/NAME SOURCE_REF", "Merge a branch, tag or commit into a branch", func(s *session, name string, arguments []string) (err error) {
 		if input.SourceRepo != "" {
-			input.SourceRepo, err = parseRepositoryName(input.SourceRepo)
+			input.SourceRepo, err = s.resolveRepositoryName(input.SourceRepo)
 		}
 		if err != nil {
 			return err

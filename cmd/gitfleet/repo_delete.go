@@ -26,7 +26,7 @@ func newRepoDeleteCommand() *cobra.Command {
 		if namespace != "" {
 			return s.deleteNamespace(strings.TrimSuffix(namespace, "/"), options)
 		}
-		name, err := parseRepositoryName(arguments[0])
+		name, err := s.resolveRepositoryName(arguments[0])
 		if err != nil {
 			return err
 		}

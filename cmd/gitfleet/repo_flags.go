@@ -28,16 +28,15 @@ func addTokenFlags(flags *pflag.FlagSet, access *string, readRepos, pushRepos, p
 	flags.StringVar(label, labelFlag, "", "names the token's holder in ref events and in the audit log")
 }
 
-// repositoryNames is a repeatable flag value that also takes names separated by commas.
+// repositoryNames is a repeatable flag value that also takes names separated by commas. session.resolveNameFlags completes it.
 type repositoryNames []string
 
 func (n *repositoryNames) Set(text string) error {
 	for part := range strings.SplitSeq(text, ",") {
-		name, err := parseRepositoryName(part)
-		if err != nil {
+		if _, err := parseRepositoryName(part); err != nil {
 			return err
 		}
-		*n = append(*n, name)
+		*n = append(*n, part)
 	}
 	return nil
 }

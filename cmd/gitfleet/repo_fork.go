@@ -16,8 +16,8 @@ func newRepoForkCommand() *cobra.Command {
 	input := api.ForkRequest{Access: api.AccessPush}
 	var workspaceName string
 	command := newClientCommand("fork PARENT NAMESPACE/NAME", "Fork a repository", func(s *session, arguments []string) error {
-		parent, parentErr := parseRepositoryName(arguments[0])
-		name, nameErr := parseRepositoryName(arguments[1])
+		parent, parentErr := s.resolveRepositoryName(arguments[0])
+		name, nameErr := s.resolveRepositoryName(arguments[1])
 		if err := cmp.Or(parentErr, nameErr); err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ type importOptions struct {
 func newRepoImportCommand() *cobra.Command {
 	var options importOptions
 	command := newClientCommand("import SOURCE NAMESPACE/NAME", "Create or refresh a repository from a Git URL or a local repository", func(s *session, arguments []string) (err error) {
-		if options.Name, err = parseRepositoryName(arguments[1]); err != nil {
+		if options.Name, err = s.resolveRepositoryName(arguments[1]); err != nil {
 			return err
 		}
 		// Fail before a long download if the token is wrong or the push would be refused.

@@ -18,6 +18,9 @@ func newRepoLabelCommand() *cobra.Command {
 
 func newRepoUnlabelCommand() *cobra.Command {
 	return newRepositoryCommand("unlabel NAMESPACE/NAME KEY", "Remove one label and keep the others", func(s *session, name string, arguments []string) error {
-		return s.client.DeleteLabel(s.ctx, name, arguments[0])
+		if err := s.client.DeleteLabel(s.ctx, name, arguments[0]); err != nil {
+			return err
+		}
+		return s.printDone("removed", arguments[0])
 	})
 }

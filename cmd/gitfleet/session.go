@@ -53,6 +53,9 @@ func newClientCommand(usage, summary string, run func(s *session, arguments []st
 			if s.client, err = client.New(s.config); err != nil {
 				return err
 			}
+			if err := s.resolveNameFlags(command.Flags()); err != nil {
+				return err
+			}
 			return run(s, arguments)
 		},
 	}

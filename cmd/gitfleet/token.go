@@ -19,12 +19,16 @@ func newTokenCommand() *cobra.Command {
 
 func newTokenCreateCommand() *cobra.Command {
 	input := api.TokenRequest{Access: api.AccessRead}
-	command := newClientCommand("create", "Print a new token for a repository, a namespace or monitoring", func(s *session, _ []string) (err error) {
+	var command *cobra.Command
+	command = newClientCommand("create", "Print a new token for a repository, a namespace or monitoring", func(s *session, _ []string) (err error) {
 		if input.Repo+input.Namespace == "" && input.Access != api.AccessMonitor {
 			return errors.New("one of --repo, --namespace and --access monitor is required")
 		}
+		if command.Flags().Changed("ttl") && input.TTLSeconds == 0 {
+			return errors.New("--ttl is 0: expected a positive lifetime, or no flag for 720h")
+		}
 		if input.Repo != "" {
-			if input.Repo, err = parseRepositoryName(input.Repo); err != nil {
+			if input.Repo, err = s.resolveRepositoryName(input.Repo); err != nil {
 				return err
 			}
 		}

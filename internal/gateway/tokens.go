@@ -26,6 +26,11 @@ func (s *Server) mintToken(c *call) error {
 	if err != nil {
 		return err
 	}
+	if claims.Scope == auth.RepositoryScope { // The idempotency record also has the id.
+		if c.Target.ID, err = shardapi.ParseExpectedID(c.request.Header.Get(api.RepositoryIDHeader)); err != nil {
+			return markInvalid(err)
+		}
+	}
 	options := tokenOptions{
 		access: input.Access, label: input.Label, readRepos: input.ReadRepos, pushRepos: input.PushRepos,
 		readNamespaces: input.ReadNamespaces, pushRefs: input.PushRefs, maxForks: input.MaxForks,
@@ -101,7 +106,7 @@ func (s *Server) issueToken(c *call, claims auth.Claims) (string, error) {
 		}
 	}
 	issued := s.authority.Sign(claims)
-	if err := c.ConfirmTokenKey(c.ctx); err != nil {
+	if err := s.authority.ConfirmTokenKey(c.ctx, c.Token); err != nil {
 		return "", err
 	}
 	c.issuedToken = claims.ID
@@ -149,7 +154,9 @@ func (s *Server) bindToRepository(c *call, claims *auth.Claims) error {
 	if claims.Scope != auth.RepositoryScope {
 		return nil
 	}
-	record, err := s.backend.Get(c.ctx, c.Claims.NewTarget(claims.Subject))
+	target := c.Claims.NewTarget(claims.Subject)
+	target.ID = c.Target.ID
+	record, err := s.backend.Get(c.ctx, target)
 	if err != nil {
 		return err
 	}

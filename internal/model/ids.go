@@ -69,6 +69,9 @@ func (id RepoID) LogValue() slog.Value { return slog.StringValue(id.String()) }
 // repository, or with SystemShard for a namespace token.
 type TokenID [16]byte
 
+// PushGracePeriod is how long after the expiry of its token a push that began earlier can complete.
+const PushGracePeriod = 15 * time.Minute
+
 // NewTokenID returns a new token id in shard.
 func NewTokenID(shard ShardID) TokenID { return newShardedID(shard) }
 

@@ -6,6 +6,8 @@ import (
 
 	"gitfleet/internal/cluster/clock"
 	"gitfleet/internal/cluster/keyring"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
 )
 
 // authenticateNow is AuthenticateRequest at the cluster's time. It accepts a token that is valid throughout the
@@ -42,4 +44,17 @@ func (a *Authority) ReadIssueTime(ctx context.Context) (int64, error) {
 		err = clock.ErrImprecise
 	}
 	return now.Latest, err
+}
+
+// CheckExpiry fails if the token of a request that needs permission has expired since its authentication.
+// Only a push has model.PushGracePeriod.
+func (a *Authority) CheckExpiry(claims *Claims, permission Permission) error {
+	deadline := claims.ExpiresAt
+	if permission == Push {
+		deadline += model.PushGracePeriod.Milliseconds()
+	}
+	if claims.ExpiresAt == 0 || a.Clock.GetEarliest() <= deadline {
+		return nil
+	}
+	return status.Errorf(status.Unauthenticated, "token %s expired during the request", claims.ID)
 }

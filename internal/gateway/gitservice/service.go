@@ -108,9 +108,9 @@ func (c *Call) authorizeSubject() (err error) {
 	return c.Claims.Authorize(c.Permission, c.Subject)
 }
 
-// ConfirmTokenKey follows the end of a body, which the client can delay beyond a rotation of the secret.
+// ConfirmTokenKey follows the end of a body, which the client can delay beyond a rotation of the secret, or beyond the token's expiry.
 func (c *Call) ConfirmTokenKey(ctx context.Context) error {
-	return c.Authority.ConfirmTokenKey(ctx, c.Token)
+	return cmp.Or(c.Authority.CheckExpiry(&c.Claims, c.Permission), c.Authority.ConfirmTokenKey(ctx, c.Token))
 }
 
 // Load is what an adapter adds to the WorkClass of a request.

@@ -301,14 +301,11 @@ func (l Leader) commitEffect(command *catalog.Command, stages []*extents.Stage, 
 	return outcome.Index, nil
 }
 
-// pushGracePeriod is how long after the expiry of its token a push that began earlier can complete.
-const pushGracePeriod = 15 * time.Minute
-
-// checkPushGracePeriod fails if the token of target expired more than pushGracePeriod ago.
+// checkPushGracePeriod fails if the token of target expired more than model.PushGracePeriod ago.
 func (l Leader) checkPushGracePeriod(target *shardapi.Target) error {
-	deadline := target.TokenExpiresAt + pushGracePeriod.Milliseconds()
+	deadline := target.TokenExpiresAt + model.PushGracePeriod.Milliseconds()
 	if target.TokenExpiresAt == 0 || l.GetEarliestTime() <= deadline {
 		return nil
 	}
-	return status.Errorf(status.Unauthenticated, "token %s expired more than %v before the end of the push", target.TokenID, pushGracePeriod)
+	return status.Errorf(status.Unauthenticated, "token %s expired more than %v before the end of the push", target.TokenID, model.PushGracePeriod)
 }
