@@ -5,8 +5,8 @@ info:
   description: |
     Every node serves every endpoint. The Content-Type of a request is ignored. Unknown JSON
     fields and query parameters are rejected. Git smart HTTP is at /{namespace}/{name}.git.
-    With the header X-Gitfleet-Repository-Id, a request gets 404 if the repository in its path has
-    another id. A purge also finds a deleted repository by that id. A restore does not take that header.
+    With the header X-Gitfleet-Repository-Id, a request gets 404 if the repository in its path, or
+    the repo of a new token, has another id. A purge also finds a deleted repository by that id. A restore does not take that header.
 security:
   - token: []
 paths:

@@ -219,6 +219,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Large pushes to forks stopped the small pushes of their busy parent](bugs/batches-behind-large-pushes.md)
 - [A blank or repeated input lifted a limit](bugs/blank-input.md)
 - [Blocked log output hung a ready node](bugs/blocked-log-output.md)
+- [An expired token worked for as long as it delayed a body](bugs/body-outlives-token.md)
 - [One read token could stop the cluster, even after its revocation](bugs/broadcasts-stop-cluster.md)
 - [A flaky test of busy repositories](bugs/busy-repositories-test.md)
 - [Idle cache files filled a low disk](bugs/cache-on-low-disk.md)
@@ -381,6 +382,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The verification of old extent files discarded the last copy of a pack](bugs/migration-discarded-last-copy.md)
 - [A mirror push replaced an overlong ref by its alias](bugs/mirror-push-of-alias.md)
 - [Ref names that mislead clients, and unprotected refs](bugs/misleading-ref-names.md)
+- [The command line misread numbers](bugs/misread-numbers.md)
 - [Open: a rejected push gets an unknown outcome while releases are mixed](bugs/mixed-gateways-unknown-outcome.md)
 - [A move waits for a node that cannot store extents, even if it drains](bugs/move-waits-for-failing-extent-store.md)
 - [Open: pushes of many commits to new forks wait for seconds on a loaded node](bugs/multi-commit-pushes-wait.md)
@@ -461,6 +463,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The replay of an idempotency key ignored the repository id](bugs/replay-ignored-repository-id.md)
 - [A replica without its databases counted as a copy](bugs/replica-without-databases.md)
 - [A request outlasted the key of its token](bugs/request-outlasts-rotation.md)
+- [Two kinds of input that name one repository reached its namesake](bugs/requests-reach-a-namesake.md)
 - [The shipped nginx applied a deletion twice](bugs/resent-deletions.md)
 - [A revert in a restricted fork used its quota, or blocked its writes](bugs/resent-inherited-base.md)
 - [The copy of a landing without a ref event undid a rewind](bugs/resent-landing-without-event.md)
