@@ -544,6 +544,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A chain of forks outgrew a worker with superseded refs](bugs/superseded-refs.md)
 - [A node served and spread a pack file that had the name of another](bugs/swapped-extent-files.md)
 - [Archives, spools and the rewriting of old packs filled every disk](bugs/temporary-files-filled-disks.md)
+- [CI passed without the tests whose prerequisite was missing](bugs/tests-skipped-in-ci.md)
 - [The third replay forgot the original](bugs/third-copy.md)
 - [Overload reset TLS connections instead of refusing requests](bugs/tls-overload-resets.md)
 - [A tombstone of a lost epoch stopped a recreated shard](bugs/tombstone-stops-recreated-shard.md)

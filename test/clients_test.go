@@ -32,7 +32,7 @@ func findClientInstallation(t *testing.T) string {
 	installation, err := filepath.Abs("../bin/clients")
 	require.NoError(t, err)
 	if _, err := os.Stat(installation); err != nil {
-		prerequisite.ReportMissing(t, err)
+		prerequisite.ReportMissing(t, "%v; test/run installs it", err)
 	}
 	return installation
 }

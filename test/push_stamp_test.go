@@ -23,7 +23,7 @@ func (c gitClient) tryPush(t *testing.T, remote string) (output string, err erro
 	arguments := c.buildCommand("push", remote)
 	if c.name == "jgit" {
 		if _, err := os.Stat("/usr/share/java/org.eclipse.jgit.jar"); err != nil {
-			prerequisite.ReportMissing(t, err)
+			prerequisite.ReportMissing(t, "%v; test/run installs it", err)
 		}
 		arguments = []string{prerequisite.RequireProgram(t, "java"), "-XX:TieredStopAtLevel=1", "-cp", jgitClassPath, "clients/JGitClient.java", "push", remote, c.Directory}
 	}

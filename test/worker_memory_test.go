@@ -13,6 +13,7 @@ import (
 	"gitfleet/bench/gitclient"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/worker/cgroup"
 	"gitfleet/test/testcluster"
 )
@@ -25,7 +26,7 @@ type singleWorkerCluster struct {
 
 func startSingleWorkerCluster(t *testing.T, flags ...string) singleWorkerCluster {
 	if _, err := cgroup.Open(); err != nil {
-		t.Skip("no writable memory cgroup:", err)
+		prerequisite.ReportMissing(t, "no writable memory cgroup: %v", err)
 	}
 	if testcluster.HasRaceDetector() {
 		t.Skip("the race detector multiplies memory use")

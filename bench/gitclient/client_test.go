@@ -83,7 +83,7 @@ func (t *transcript) recordCommand(command func()) []string {
 func TestRemote_sendsTheRequestsOfGit(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	if version, err := stockgit.Run(".", nil, "version"); err != nil || !strings.HasPrefix(version, "git version 2.39.") {
-		t.Skipf("the client reproduces git 2.39; found %q", version)
+		prerequisite.ReportMissing(t, "the client reproduces git 2.39; found %q", version)
 	}
 	for _, version := range []string{"version=0", "version=2"} {
 		t.Run(version, func(t *testing.T) {

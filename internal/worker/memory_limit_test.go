@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/cgroup"
 )
@@ -18,7 +19,7 @@ import (
 func TestPool_limitsAWorkerTo128MB(t *testing.T) {
 	hierarchy, err := cgroup.Open()
 	if err != nil {
-		t.Skip("no writable memory cgroup:", err)
+		prerequisite.ReportMissing(t, "no writable memory cgroup: %v", err)
 	}
 	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0), Cgroups: hierarchy}, nil)
 	directory := reflect.ValueOf(pool.shared.workers[0].current.Load().group).Elem().FieldByName("directory").String()

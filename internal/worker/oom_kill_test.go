@@ -48,7 +48,7 @@ func TestCall_thatExceedsTheMemoryOfEveryWorkerIsNotRetryable(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	hierarchy, err := cgroup.Open()
 	if err != nil {
-		t.Skip("no writable memory cgroup:", err)
+		prerequisite.ReportMissing(t, "no writable memory cgroup: %v", err)
 	}
 	// The kernel charges a killed worker slightly above its limit, and other tests read the peak of this process.
 	peakBytes := usage.peakBytes.Load()

@@ -22,6 +22,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/budget"
 	"gitfleet/internal/support/leaktest"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
@@ -219,7 +220,7 @@ func TestPool_oneActorPerWorkerServesMoreRepositoriesThanWorkers(t *testing.T) {
 func TestPool_placesEachWorkerInOwnCgroup(t *testing.T) {
 	hierarchy, err := cgroup.Open()
 	if err != nil {
-		t.Skip("no writable memory cgroup:", err)
+		prerequisite.ReportMissing(t, "no writable memory cgroup: %v", err)
 	}
 	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 2, 0), Cgroups: hierarchy}, nil)
 	var memberships []string

@@ -9,12 +9,13 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/storage/backup"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/test/testcluster"
 )
 
 func TestRestore_extendsAPassedExpiryFromTheClusterTime(t *testing.T) {
 	if !testcluster.CanShiftClocks {
-		t.Skip("clock steps need amd64")
+		prerequisite.ReportMissing(t, "clock steps need amd64")
 	}
 	t.Parallel()
 	f := startFixture(t, 1)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/test/faults/checker"
 	"gitfleet/test/testcluster"
 )
@@ -29,9 +30,7 @@ const (
 var plantsBugs = flag.Bool("planted", false, "check that the harness catches the bugs in testdata")
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	if !*plantsBugs {
-		t.Skip("builds a server for each bug; run with -planted")
-	}
+	prerequisite.SkipUnlessRequested(t, *plantsBugs, "-planted")
 	for _, bug := range []struct{ name, fault, expectedCheck string }{
 		{"no-read-index", "deposed-owner", checker.Linearizability},
 		{"skip-journal-append", "kill-all", checker.Content},
@@ -68,9 +67,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // The bugs in the rules for lost voters need a rare order of events, so the simulation has to catch
 // them: in a scripted scenario or, failing that, in a random history.
 func TestPlantedBugsAreCaughtBySimulation(t *testing.T) {
-	if !*plantsBugs {
-		t.Skip("builds the simulation for each bug; run with -planted")
-	}
+	prerequisite.SkipUnlessRequested(t, *plantsBugs, "-planted")
 	patchPaths, err := filepath.Glob("testdata/simulation/*.patch")
 	require.NoError(t, err)
 	for _, patchPath := range patchPaths {

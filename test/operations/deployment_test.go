@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/support/prerequisite"
 	"gitfleet/test/testcluster"
 )
 
@@ -72,11 +73,11 @@ func createUnitCgroup(t *testing.T, limit string) string {
 	require.NoError(t, err)
 	match := regexp.MustCompile(`:memory:(.*)`).FindSubmatch(membership)
 	if match == nil || os.Geteuid() != 0 {
-		t.Skip("the test needs root and cgroup v1")
+		prerequisite.ReportMissing(t, "the test needs root and cgroup v1")
 	}
 	directory, err := os.MkdirTemp("/sys/fs/cgroup/memory"+string(match[1]), "gitfleet-unit-")
 	if err != nil {
-		t.Skipf("the test needs a writable cgroup: %v", err)
+		prerequisite.ReportMissing(t, "the test needs a writable cgroup: %v", err)
 	}
 	t.Cleanup(func() {
 		children, _ := filepath.Glob(directory + "/gitfleet-worker-*") // The pattern is valid.

@@ -23,6 +23,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 const sourceDirectory = "../../internal"
@@ -92,9 +94,7 @@ func TestMutations_matchTheSource(t *testing.T) {
 }
 
 func TestMutations_failTheTestOfTheirRule(t *testing.T) {
-	if !*runsMutations {
-		t.Skip("builds a test binary for each mutation; run with -mutations")
-	}
+	prerequisite.SkipUnlessRequested(t, *runsMutations, "-mutations")
 	for _, m := range listMutations(t) {
 		t.Run(m.position, func(t *testing.T) {
 			t.Parallel()

@@ -148,9 +148,7 @@ func TestMergeCommits_matchesGitWithTwoMergeBases(t *testing.T) {
 }
 
 func TestMergeCommits_matchesGitOnRealMerges(t *testing.T) {
-	if *realRepository == "" {
-		t.Skip("needs -merge.repository")
-	}
+	prerequisite.SkipUnlessRequested(t, *realRepository != "", "-merge.repository")
 	t.Parallel()
 	// Git writes its results to a temporary repository that borrows the objects.
 	repository := gittest.NewRepository(t, object.SHA1)
@@ -161,4 +159,34 @@ func TestMergeCommits_matchesGitOnRealMerges(t *testing.T) {
 	compareMerges(t, repository, pairs, outcomes)
 	logOutcomes(t, outcomes)
 	require.Positive(t, outcomes["clean"])
+}
+
+// The history of this project is linear. So each merge joins a commit with the revert of some commits before it.
+func TestMergeCommits_matchesGitOnTheHistoryOfThisProject(t *testing.T) {
+	prerequisite.SkipIfShort(t)
+	t.Parallel()
+	const lastCommit, mergeCount, maxRevertedCount = "f6cda109", 300, 8
+	repository := gittest.NewRepository(t, object.SHA1)
+	output, err := exec.Command("git", "log", "--first-parent", "--format=%T", fmt.Sprint("--max-count=", mergeCount+maxRevertedCount+1), lastCommit, "--").Output()
+	if err != nil {
+		prerequisite.ReportMissing(t, "the checkout lacks commit %s: %v", lastCommit, err)
+	}
+	trees := strings.Fields(string(output))
+	output, err = exec.Command("git", "rev-parse", "--path-format=absolute", "--git-path", "objects").Output()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(repository.Directory, "objects/info/alternates"), output, 0o600))
+	var stream []byte
+	for index := range mergeCount {
+		const header = "commit refs/heads/%s-%d\ncommitter Test <test@example.com> 1700000001 +0000\ndata 0\n"
+		stream = fmt.Appendf(stream, header+"M 040000 %s \"\"\n", "base", index, trees[index+1])
+		for side, tree := range map[string]string{"ours": trees[index], "theirs": trees[index+2+index%maxRevertedCount]} {
+			stream = fmt.Appendf(stream, header+"from refs/heads/base-%[2]d\nM 040000 %s \"\"\n", side, index, tree)
+		}
+	}
+	repository.RunGitWithInput(stream, "fast-import", "--quiet")
+	outcomes := map[string]int{}
+	compareMerges(t, repository, listPairs(repository, 0, mergeCount), outcomes)
+	logOutcomes(t, outcomes)
+	require.Positive(t, outcomes["conflict"])
+	require.Greater(t, outcomes["clean"], (mergeCount-outcomes["conflict"])*95/100)
 }

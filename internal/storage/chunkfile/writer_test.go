@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 // openDrainedPipe returns a file that accepts every write and fails sync_file_range with ESPIPE.
@@ -21,7 +23,7 @@ func openDrainedPipe(t *testing.T) *os.File {
 	}()
 	err = unix.SyncFileRange(int(pipe.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
 	if !errors.Is(err, unix.ESPIPE) {
-		t.Skipf("sync_file_range of a pipe returned %v, expected ESPIPE", err)
+		prerequisite.ReportMissing(t, "sync_file_range of a pipe returned %v, expected ESPIPE", err)
 	}
 	return pipe
 }

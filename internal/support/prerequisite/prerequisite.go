@@ -1,7 +1,8 @@
-// Package prerequisite skips a test that lacks a program, or that is too slow for `go test -short`.
+// Package prerequisite skips a test that lacks a program or a feature of the machine, or that is too slow for this run.
 package prerequisite
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
@@ -13,18 +14,27 @@ func RequireProgram(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
 	if err != nil {
-		ReportMissing(t, err)
+		ReportMissing(t, "%v; test/run installs it", err)
 	}
 	return path
 }
 
-// ReportMissing skips the test for lack of something that test/run installs. It fails if the variable CI is set.
-func ReportMissing(t testing.TB, cause error) {
+// ReportMissing skips the test for lack of something that the machine of .ci/run must have. It fails if the variable CI is set.
+func ReportMissing(t testing.TB, format string, arguments ...any) {
 	t.Helper()
+	message := "a prerequisite is missing: " + fmt.Sprintf(format, arguments...)
 	if os.Getenv("CI") != "" {
-		t.Fatalf("a prerequisite is missing: %v", cause)
+		t.Fatal(message)
 	}
-	t.Skipf("test/run installs what this test needs: %v", cause)
+	t.Skip(message)
+}
+
+// SkipUnlessRequested omits a long run, in CI too, unless isRequested reports that the flag flagName was given.
+func SkipUnlessRequested(t testing.TB, isRequested bool, flagName string) {
+	t.Helper()
+	if !isRequested {
+		t.Skipf("opt-in long run; request it with %s", flagName)
+	}
 }
 
 // SkipIfShort omits a test that takes seconds from `go test -short`.

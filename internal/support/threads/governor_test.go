@@ -10,6 +10,8 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 // applySamples returns the thread count after sampleCount repetitions of repeated.
@@ -41,7 +43,7 @@ func TestPolicy_usesAllThreadsDuringABacklogAndReturns(t *testing.T) {
 
 func newSingleThreadGovernor(t *testing.T) *governor {
 	if GetLimit() == 1 {
-		t.Skip("GOMAXPROCS is 1")
+		prerequisite.ReportMissing(t, "GOMAXPROCS is 1, expected at least 2")
 	}
 	t.Cleanup(func() {
 		runtime.GOMAXPROCS(GetLimit())

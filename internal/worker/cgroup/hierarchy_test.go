@@ -10,6 +10,8 @@ import (
 	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 func TestFindHierarchy(t *testing.T) {
@@ -111,7 +113,7 @@ func TestHierarchy_leavesV2LeafIfControllerCannotBeEnabled(t *testing.T) {
 func TestGroup_kernelEnforcesLimit(t *testing.T) {
 	hierarchy, err := Open()
 	if err != nil {
-		t.Skip("no writable memory cgroup:", err)
+		prerequisite.ReportMissing(t, "no writable memory cgroup: %v", err)
 	}
 	const limitBytes = 16 << 20
 	group, err := hierarchy.CreateGroup(limitBytes)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 // measurePrefetch pads the database of h to minCheckpointPrefetchBytes, evicts it from the page cache,
@@ -31,7 +33,7 @@ func (h *history) measurePrefetch(ctx context.Context) float64 {
 	}
 	require.NoError(h.t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 	if measureCachedFraction() > 0.1 {
-		h.t.Skip("the file system of the temporary directory ignores FADV_DONTNEED")
+		prerequisite.ReportMissing(h.t, "the file system of the temporary directory ignores FADV_DONTNEED")
 	}
 	PrefetchForCheckpoint(ctx, h.directory, h.repo)
 	return measureCachedFraction()
