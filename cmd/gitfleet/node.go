@@ -93,7 +93,7 @@ func (o *nodeOptions) newSharedFlags() *pflag.FlagSet {
 	flags.DurationVar(&o.UnreachableRetention, "unreachable-retention", 24*time.Hour, "how long an object that no ref reaches stays readable before it is collected")
 	flags.DurationVar(&o.LFSProtection, "lfs-protection", 24*time.Hour, "how long an LFS object is kept after its upload although no commit points to it")
 	flags.DurationVar(&o.FeedRetention, "feed-retention", 24*time.Hour, "how long the feed of a namespace keeps its events")
-	flags.Var(newByteSize(&o.FeedMaxBytes, 4<<30), "feed-max-bytes", "size beyond which the feed of a namespace drops its oldest events")
+	flags.Var(newByteSize(&o.FeedMaxBytes, 0), "feed-max-bytes", "size beyond which the feed of a namespace drops its oldest events (default 4GiB, at most an eighth of the disk)")
 	flags.DurationVar(&o.RestoreWindow, "restore-window", time.Hour, "how long a deleted or expired repository can be restored; 0s collects it at once")
 	flags.IntVar(&o.MaxMoves, "max-moves", 8, "moving shards that one node may hold or receive")
 	flags.DurationVar(&o.ShutdownDelay, "shutdown-delay", 2*time.Second, "how long an unready node accepts new requests after SIGTERM")

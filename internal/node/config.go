@@ -74,7 +74,7 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--lfs-protection (%s) must be between 0 and a year", c.LFSProtection)
 	case c.UnreachableRetention < 0:
 		return fmt.Errorf("--unreachable-retention (%s) must not be negative", c.UnreachableRetention)
-	case c.FeedRetention <= 0 || c.FeedMaxBytes < 1<<20:
+	case c.FeedRetention <= 0 || c.FeedMaxBytes != 0 && c.FeedMaxBytes < 1<<20:
 		return fmt.Errorf("--feed-retention (%s) must be positive, and --feed-max-bytes (%d) at least 1 MiB", c.FeedRetention, c.FeedMaxBytes)
 	case c.RestoreWindow < 0:
 		return fmt.Errorf("--restore-window (%s) must not be negative", c.RestoreWindow)
@@ -129,3 +129,10 @@ func (c *Config) getAdvertisedAddresses() (peerAddress, clientURL string, err er
 }
 
 func isWildcardHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+
+// chooseFeedMaxBytes returns FeedMaxBytes, or its default for a disk of diskBytes, which is 0 if unknown.
+// No purge frees events, so those of one namespace must not fill a small disk.
+func (c *Config) chooseFeedMaxBytes(diskBytes int64) int64 {
+	const defaultBytes, diskDivisor = 4 << 30, 8
+	return cmp.Or(c.FeedMaxBytes, min(diskBytes/diskDivisor, defaultBytes), defaultBytes)
+}

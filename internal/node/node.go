@@ -232,7 +232,7 @@ func (n *node) openShards() (err error) {
 		Network: n.network, Directory: n.directory, Clock: n.clock, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
 		GetShardEpoch: n.directory.GetShardEpoch, GetCommittedEpoch: n.directory.GetCommittedEpoch,
 		RestoreWindow: n.config.RestoreWindow, UnreachableRetention: n.config.UnreachableRetention, LFSProtection: n.config.LFSProtection, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
-		FeedLimits: catalog.FeedLimits{Retention: n.config.FeedRetention, MaxBytes: n.config.FeedMaxBytes},
+		FeedLimits: catalog.FeedLimits{Retention: n.config.FeedRetention, MaxBytes: n.config.chooseFeedMaxBytes(disk.GetTotalBytes())},
 	})
 	n.addCloser(layercache.Serve(layercache.Config{
 		Network: n.network, Directory: n.directory, Workers: n.workers, WorkerMux: n.workerMux, Chunks: n.cache,
