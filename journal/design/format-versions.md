@@ -75,6 +75,8 @@ The constants of `shard/catalog` list every table with its key and its value. A 
 | [Resent pushes](../../docs/git.md#resent-pushes) | Key `ps` of a command lists decided pushes, and in entries of 06eae7c also advertisements. Table `P` says whether a token has pushed to an earlier repository of a name, and has its tag. Table `L` has the records of landings and rejections, which key `fl` lists and `pushdedup.Record` explains. Under the zero repository id, it has those of `pushdedup.Push.ComputeTagKey`. Both kinds of rows expire after a day. Table `Y` has the bytes of each repository token's rows in `L` | 4 |
 | Restore from a backup | Command `im` builds a repository in the phase `Importing`. Table `I` holds the running imports, and `J` the versions that they pin. Key `O` of a record names the backed-up version | 3 |
 | | In table `J`, the key of a second version with the same sequence number ends with its effect id. A restored pin gets a lineage when its fork merges from it | 4 |
+| Restore windows | An expiry extends a window beyond that of the previous holder of the name. Key `rw` of a command is -1 for a deletion that has no window and is no purge | 6 |
+| Usage of records | Table `Q` also counts each audit record under an id that is derived from its namespace | 6 |
 | Settings | Key `LM` of a state, an update, a pin and a commit is `landing`: 1 is `merge`, 2 is `rebase`, and none acts as `merge` | 5 |
 | | Key `AD` of a state or a pin marks the default branch (1) and the object format (2) as not yet chosen. Keys `DB` and `OF` of a change then set them | 5 |
 | | Key `LF` of a state, an update, a pin and a commit is `require_lfs_objects`: 1 is on and 2 is off. In a change, it turns an unset one on | 5 |
