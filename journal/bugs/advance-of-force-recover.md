@@ -9,4 +9,5 @@
   `force-recover` lists them, the unreadable repositories, and every live fork that inherits a dropped or unreadable version or a lost shard.
 - **Tests:** `TestForceRecover_setsAsideTheDatabasesThatAreAheadOfTheLog`, `TestForceRecover_listsTheForksOfDroppedVersionsInIntactShards`, `TestForceRecover_listsTheForksOfALostPack`.
 - **Cost:** Such a repository has to be restored under a new id.
-- **Wrong guess:** The first test expected the dropped packs to leave `blobs` by themselves. A scan retires one only once the new log has passed the index of its stage, so the test restarts the node first.
+- **Wrong guess:** The first test expected the dropped packs to leave `blobs` by themselves. A scan retired one only once the new log had passed the index of its stage,
+  which an idle shard never does. Two scans of a replica that has caught up now retire it: `TestScanExtents_retiresAPackWhoseStageARecoveryHasDropped`.

@@ -188,6 +188,9 @@ func TestForceRecover_setsAsideTheDatabasesThatAreAheadOfTheLog(t *testing.T) {
 	}
 	survivor.Restart()
 	d.waitForRemovedFiles(filler, droppedFiles)
+	var search api.ObjectSearchPage
+	survivor.Call(http.MethodPost, "/v1/namespaces/team/object-search", api.ObjectSearchRequest{IDs: []string{tips[&parent]}}, &search)
+	require.Equal(t, []string{"", fork.Name, incomplete.Name, parent.Name, rewound.Name}, listSetAsideNames(search.SetAside))
 	for _, node := range d.lost {
 		node.RemoveData()
 	}

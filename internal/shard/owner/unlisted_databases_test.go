@@ -57,3 +57,19 @@ func TestDatabaseScan_removesTheFilesThatNoRecordNames(t *testing.T) {
 		require.NoDirExists(t, filepath.Join(n.directory, setaside.DirectoryName))
 	}
 }
+
+func TestScanExtents_retiresAPackWhoseStageARecoveryHasDropped(t *testing.T) {
+	prerequisite.SkipIfShort(t)
+	t.Parallel()
+	n := startSingleOwner(t)
+	dropped := model.UploadID{Shard: 1, Index: 1 << 20, Nonce: 1}.NewExtentID(0)
+	require.NoError(t, os.MkdirAll(filepath.Dir(n.extents.GetPath(dropped)), 0o700))
+	require.NoError(t, os.WriteFile(n.extents.GetPath(dropped), []byte("secret"), 0o600))
+	epoch := model.RecoveryEpoch(0)
+	waitUntil(t, func() bool {
+		epoch++ // Each epoch starts a scan.
+		requireCommand(t, n.waitForLeader(1), catalog.Command{PinRebuild: &catalog.PinRebuild{Epoch: epoch}})
+		stored, err := n.extents.List(1)
+		return err == nil && len(stored) == 0
+	})
+}

@@ -132,17 +132,21 @@ func (r *Replica) scanExtents() error {
 	if err != nil {
 		return err
 	}
+	var unreached []model.ExtentID
 	r.mutex.RLock()
 	for id := range unpublished {
 		// Only a stage that was closed before the first page can have left garbage, and SkipEffects can have published that since.
 		if stage := id.UploadID().Index; stage <= appliedIndex && openStages[stage] == 0 && r.historyChangeIndex <= appliedIndex {
 			r.config.Extents.Retire(id)
+		} else if stage > appliedIndex {
+			unreached = append(unreached, id)
 		}
 	}
 	r.mutex.RUnlock()
 	r.extents.mutex.Lock()
 	r.extents.scanned = scanned
 	r.extents.mutex.Unlock()
+	r.retireDroppedExtents(unreached)
 	for _, extent := range present { // This reads each inode, so the replica's completeness does not wait for it.
 		if r.ctx.Err() == nil {
 			r.config.Extents.VerifySize(extent)

@@ -88,6 +88,8 @@ type Replica struct {
 
 	extents                  pendingExtents
 	extentSignal, scanSignal wait.Task
+	// unreachedExtents belongs to retireDroppedExtents.
+	unreachedExtents map[model.ExtentID]bool
 }
 
 // OpenReplica loads the last checkpoint of shard, if there is one. host runs the shard's Raft group.
@@ -211,6 +213,7 @@ func (r *Replica) Apply(index uint64, data []byte) any {
 	if skipsEffects || r.catalog.GetPinRebuild().Epoch != previousEpoch { // See checkRecoveredHistory.
 		r.databaseScan, r.historyChangeIndex = databaseScanState{isIncomplete: true}, index
 		r.databaseScanSignal.Notify()
+		r.scanSignal.Notify()
 	}
 	if skipsEffects { // Its extents were garbage until now.
 		for _, extent := range command.SkipEffects.Version.Extents {
