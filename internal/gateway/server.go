@@ -54,6 +54,7 @@ type Cluster interface {
 	ListSetAside(ctx context.Context, namePrefix string) []api.SetAsideCopy
 	GetClusterID() string
 	GetNodeURL(model.NodeID) string
+	ListSilentNodes() []model.NodeID
 	GetRecoveryID() string
 	HasRecovery(id string) bool
 	RecreateShard(ctx context.Context, shard model.ShardID, survivorCount int) error

@@ -12,8 +12,12 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// announcedPeerCount other nodes are named to a proxy, so that it outlasts the nodes of its configuration.
-const announcedPeerCount = 3
+const (
+	// announcedPeerCount other nodes are named to a proxy, so that it outlasts the nodes of its configuration.
+	announcedPeerCount = 3
+	// announcedSilentCount members that are not live are named too, because they may have banned this node.
+	announcedSilentCount = 8
+)
 
 // serveTunnel serves the connection of a `gitfleet proxy` until it ends.
 func (s *Server) serveTunnel(writer http.ResponseWriter, request *http.Request) {
@@ -39,15 +43,20 @@ func (n tunnelNode) ServeTunneled(exchange *tunnel.Exchange, request *http.Reque
 
 func (n tunnelNode) GetStatus() *tunnel.NodeStatus {
 	config := &n.config
-	described := &tunnel.NodeStatus{
+	return &tunnel.NodeStatus{
 		ClusterID: config.Cluster.GetClusterID(), ShardCount: config.Directory.GetShardCount(), URL: config.Cluster.GetNodeURL(config.Network.Self()),
-		IsReady: config.getFault() == nil && config.Cluster.IsReady(),
+		IsReady:  config.getFault() == nil && config.Cluster.IsReady(),
+		PeerURLs: n.sampleURLs(config.Directory.ListLiveNodes(), announcedPeerCount), SilentURLs: n.sampleURLs(config.Cluster.ListSilentNodes(), announcedSilentCount),
 	}
-	liveNodes, start := config.Directory.ListLiveNodes(), rand.Uint()
-	for offset := range uint(min(len(liveNodes), announcedPeerCount)) {
-		described.PeerURLs = append(described.PeerURLs, config.Cluster.GetNodeURL(liveNodes[(start+offset)%uint(len(liveNodes))]))
+}
+
+// sampleURLs returns the URLs of up to maxCount of nodes, from a random index.
+func (n tunnelNode) sampleURLs(nodes []model.NodeID, maxCount int) (urls []string) {
+	start := rand.Uint()
+	for offset := range uint(min(len(nodes), maxCount)) {
+		urls = append(urls, n.config.Cluster.GetNodeURL(nodes[(start+offset)%uint(len(nodes))]))
 	}
-	return described
+	return urls
 }
 
 func (n tunnelNode) FindRoute(shard model.ShardID) (ownerURL string, baseIndex uint64) {

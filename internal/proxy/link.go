@@ -39,6 +39,11 @@ type peer struct {
 	dialTimeout time.Duration
 	backoff     wait.Backoff
 	isFailing   bool
+	// surveyedAt is the start of the last survey. isSurveyed is set once one has ended.
+	surveyedAt              time.Time
+	isSurveying, isSurveyed bool
+	// Until silentUntil, some node does not hear from the peer.
+	silentUntil time.Time
 }
 
 func newPeer(address *url.URL, isSeed bool) *peer {
@@ -87,10 +92,15 @@ func (p *pool) startDial(target *peer) (isDialing bool) {
 		}
 		target.isDialing, target.isFailing, target.nextDialAt = false, err != nil, time.Now().Add(target.backoff.NextDelay())
 		p.dialCount--
-		close(p.dialEnded)
-		p.dialEnded = make(chan struct{})
+		p.announceDialEnd()
 	})
 	return true
+}
+
+// announceDialEnd ends waitForDial. The caller holds mutex.
+func (p *pool) announceDialEnd() {
+	close(p.dialEnded)
+	p.dialEnded = make(chan struct{})
 }
 
 func (p *pool) addLink(added *link, status *tunnel.NodeStatus) {
@@ -102,9 +112,6 @@ func (p *pool) addLink(added *link, status *tunnel.NodeStatus) {
 		target.backoff.Reset()
 	}
 	p.links, p.shardCount = append(p.links, added), status.ShardCount
-	for _, peerURL := range status.PeerURLs {
-		p.addPeer(peerURL)
-	}
 }
 
 func (p *pool) recordDialFailure(target *peer, err error, isTimeout bool) {
@@ -121,6 +128,24 @@ func (p *pool) recordDialFailure(target *peer, err error, isTimeout bool) {
 
 // dialPeer sends no client's token before it has checked the node against the pin.
 func (p *pool) dialPeer(ctx context.Context, target *peer) (*link, *tunnel.NodeStatus, error) {
+	conn, status, err := p.connectNode(ctx, target)
+	if err != nil {
+		return nil, nil, err
+	}
+	pinned := p.pin.getCluster()
+	if p.surveyNewPeers(status); p.pin.getCluster() != pinned {
+		if status, err = p.probeNode(ctx, conn); err != nil {
+			conn.Close()
+			return nil, nil, err
+		}
+	}
+	dialed := &link{Conn: conn, peer: target, nodeURL: status.URL, shardCount: status.ShardCount}
+	dialed.isReady.Store(status.IsReady)
+	return dialed, status, nil
+}
+
+// connectNode returns a new connection that has passed probeNode.
+func (p *pool) connectNode(ctx context.Context, target *peer) (*tunnel.Conn, *tunnel.NodeStatus, error) {
 	dial := func(serverName string) (*tunnel.Conn, error) {
 		return tunnel.Dial(ctx, target.url, &tls.Config{RootCAs: p.roots, ServerName: serverName})
 	}
@@ -136,16 +161,15 @@ func (p *pool) dialPeer(ctx context.Context, target *peer) (*link, *tunnel.NodeS
 		conn.Close()
 		return nil, nil, err
 	}
-	dialed := &link{Conn: conn, peer: target, nodeURL: status.URL, shardCount: status.ShardCount}
-	dialed.isReady.Store(status.IsReady)
-	return dialed, status, nil
+	return conn, status, nil
 }
 
 // probeNode fails unless the node belongs to the pinned cluster.
 func (p *pool) probeNode(ctx context.Context, conn *tunnel.Conn) (*tunnel.NodeStatus, error) {
 	for {
-		recoveryID := p.pin.getRecoveryID()
-		head, err := conn.Probe(ctx, recoveryID)
+		request := new(tunnel.RequestHead)
+		pinned := p.pin.setRecoveryIDs(request)
+		head, err := conn.Probe(ctx, request)
 		if err != nil {
 			return nil, err
 		}
@@ -155,7 +179,7 @@ func (p *pool) probeNode(ctx context.Context, conn *tunnel.Conn) (*tunnel.NodeSt
 		if err := p.pin.checkClusterID(head.Status.ClusterID); err != nil {
 			return nil, err
 		}
-		if p.pin.acceptResponse(recoveryID, head.RecoveryID) {
+		if p.pin.acceptResponse(pinned, head.RecoveryID) {
 			return head.Status, nil
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	monitorInterval = 500 * time.Millisecond
 	// A node that sends nothing for probeTimeout after a probe is paused or cut off.
 	probeTimeout = 2 * time.Second
-	// Every pollInterval the proxy asks a node and a seed for a forced recovery, and unready nodes for their readiness.
+	// Every pollInterval the proxy probes a connected node and the unready ones, and surveys a seed and another peer.
 	pollInterval      = 5 * time.Second
 	streamIdleTimeout = time.Minute
 	linkIdleTimeout   = 5 * time.Minute
@@ -53,6 +53,11 @@ func (p *pool) checkLinks(isPoll bool) {
 			p.startDial(seed)
 		}
 	}
+	p.surveyPeers(isPoll)
+	// The feeds of a node end with its ban.
+	pinned := p.pin.getCluster()
+	hasNewRecovery := pinned != p.checkedPin && pinned.RecoveryID != ""
+	p.checkedPin = pinned
 	p.links = slices.DeleteFunc(p.links, func(l *link) bool {
 		activity := l.GetActivity(streamIdleTimeout)
 		if activity.RunningCount == 0 && !l.isUsable() {
@@ -65,7 +70,7 @@ func (p *pool) checkLinks(isPoll bool) {
 		if activity.IdleTime > linkIdleTimeout && !l.peer.isSeed {
 			l.isRetired.Store(true)
 		}
-		if activity.LongestWait >= monitorInterval || l == polled || isPoll && !l.isReady.Load() {
+		if activity.LongestWait >= monitorInterval || l == polled || hasNewRecovery || isPoll && !l.isReady.Load() {
 			p.startProbe(l)
 		}
 		return false
@@ -88,6 +93,9 @@ func (p *pool) startProbe(l *link) {
 		status, err := p.probeNode(ctx, l.Conn)
 		switch {
 		case err == nil:
+			p.mutex.Lock()
+			p.recordPeers(status)
+			p.mutex.Unlock()
 			if wasReady := l.isReady.Swap(status.IsReady); wasReady && !status.IsReady {
 				l.CancelMovable() // A node that is cut off from its peers would fail them much later.
 			}

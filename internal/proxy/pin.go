@@ -8,17 +8,31 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"gitfleet/internal/proxy/tunnel"
 	"gitfleet/internal/storage/durable"
 )
+
+// maxSentRecoveryCount bounds the earlier recoveries in a request. A recovery implies all that had ended before it began.
+const maxSentRecoveryCount = 8
 
 // pinnedCluster identifies the nodes that the proxy may use. The zero value is any cluster.
 type pinnedCluster struct {
 	ClusterID string `json:"cluster_id"`
-	// RecoveryID is the last forced recovery. The nodes that it has banned do not have it.
+	// RecoveryID is the forced recovery that the proxy has learned last. The nodes that it has banned do not have it.
 	RecoveryID string `json:"recovery_id"`
+	// EarlierRecoveryIDs has the others, in the order in which it has learned them.
+	EarlierRecoveryIDs []string `json:"earlier_recovery_ids,omitempty"`
+}
+
+func (c *pinnedCluster) getPreviousRecoveryID() string {
+	if len(c.EarlierRecoveryIDs) == 0 {
+		return ""
+	}
+	return c.EarlierRecoveryIDs[len(c.EarlierRecoveryIDs)-1]
 }
 
 // pin holds the pinnedCluster. It is safe for concurrent use.
@@ -49,7 +63,8 @@ func openPin(directory string) (*pin, error) {
 	return p, nil
 }
 
-func (p *pin) getRecoveryID() string { return p.current.Load().RecoveryID }
+// getCluster returns a value that is never modified.
+func (p *pin) getCluster() *pinnedCluster { return p.current.Load() }
 
 // checkClusterID pins the first id that it gets.
 func (p *pin) checkClusterID(id string) error {
@@ -66,18 +81,35 @@ func (p *pin) checkClusterID(id string) error {
 	return nil
 }
 
-// acceptResponse reports whether a node that has the recovery sentID is still known to be a member. laterID is the
+// setRecoveryIDs makes the nodes that a pinned recovery has banned refuse head. The result is for acceptResponse.
+func (p *pin) setRecoveryIDs(head *tunnel.RequestHead) *pinnedCluster {
+	pinned := p.getCluster()
+	head.RecoveryID, head.EarlierRecoveryIDs = pinned.RecoveryID, pinned.EarlierRecoveryIDs[max(0, len(pinned.EarlierRecoveryIDs)-maxSentRecoveryCount):]
+	return pinned
+}
+
+// acceptResponse reports whether a node that has the recoveries of sent is still known to be a member. laterID is the
 // node's own last recovery if that differs. Only such a node can advance the pin, so a banned one cannot take it over.
-func (p *pin) acceptResponse(sentID, laterID string) bool {
-	if laterID == "" {
-		return p.getRecoveryID() == sentID
+// Nodes store concurrent recoveries in different orders, so the pin only grows.
+func (p *pin) acceptResponse(sent *pinnedCluster, laterID string) bool {
+	if laterID != "" && !slices.Contains(sent.EarlierRecoveryIDs, laterID) {
+		p.addRecovery(sent.RecoveryID, laterID)
 	}
+	current := p.getCluster()
+	return current.RecoveryID == sent.RecoveryID || current.RecoveryID == laterID && current.getPreviousRecoveryID() == sent.RecoveryID
+}
+
+// addRecovery does nothing unless sentID is the last recovery of the pin.
+func (p *pin) addRecovery(sentID, addedID string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if current := p.current.Load(); current.RecoveryID == sentID {
-		p.storeCluster(&pinnedCluster{ClusterID: current.ClusterID, RecoveryID: laterID})
+		next := &pinnedCluster{ClusterID: current.ClusterID, RecoveryID: addedID}
+		if sentID != "" {
+			next.EarlierRecoveryIDs = append(slices.Clone(current.EarlierRecoveryIDs), sentID)
+		}
+		p.storeCluster(next)
 	}
-	return p.getRecoveryID() == laterID
 }
 
 func (p *pin) storeCluster(cluster *pinnedCluster) {

@@ -46,10 +46,12 @@ type pool struct {
 	dialCount  int
 	shardCount int
 	routes     map[model.ShardID]*route
-	// dialEnded is closed and replaced when a dial ends.
+	// dialEnded is closed and replaced when a dial or a survey ends.
 	dialEnded chan struct{}
 	// dialError is the last failure of a seed.
 	dialError error
+	// checkedPin is the pin with which the monitor has last probed every link.
+	checkedPin *pinnedCluster
 }
 
 // route is what the last response for a shard has said.

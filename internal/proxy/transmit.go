@@ -58,7 +58,7 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (r
 	}
 	defer stream.Release()
 	stream.SetMovable(c.isRepeatable)
-	head.RecoveryID = c.pool.pin.getRecoveryID()
+	pinned := c.pool.pin.setRecoveryIDs(head)
 	if err := sendRequest(stream, head, body); err != nil && !errors.Is(err, io.EOF) {
 		return interrupted, c.describeFailure(err)
 	}
@@ -78,7 +78,7 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (r
 				c.link.Close()
 				return unavailable, c.describeFailure(errForeignNode)
 			}
-			if !c.pool.pin.acceptResponse(head.RecoveryID, response.RecoveryID) {
+			if !c.pool.pin.acceptResponse(pinned, response.RecoveryID) {
 				return interrupted, c.describeFailure(errors.New("a forced recovery has happened during the request"))
 			}
 			stream.SetMovable(false)

@@ -67,6 +67,13 @@ func TestProxy_refusesBannedNodesThatFormAQuorum(t *testing.T) {
 		}
 		return nil
 	})
+	testcluster.WaitUntil(t, func() error { // The manual's check of a proxy.
+		var status api.Cluster
+		if err := proxy.TryCall(http.MethodGet, "/v1/cluster", nil, &status); err != nil || status.RecoveryID != recoveryID {
+			return errors.Join(errors.New("the status lacks the recovery id"), err)
+		}
+		return nil
+	})
 	survivor.Kill()
 	for _, node := range lost {
 		node.Start()

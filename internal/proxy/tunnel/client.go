@@ -166,14 +166,15 @@ func (c *Conn) CancelMovable() {
 	}
 }
 
-// Probe returns the head of the response to a probe.
-func (c *Conn) Probe(ctx context.Context, recoveryID string) (*ResponseHead, error) {
+// Probe sends head as a probe, and returns the head of the response.
+func (c *Conn) Probe(ctx context.Context, head *RequestHead) (*ResponseHead, error) {
 	stream, err := c.openStream(ctx, false)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Release()
-	frame := Frame{Request: &RequestHead{IsProbe: true, RecoveryID: recoveryID}, IsLast: true}
+	head.IsProbe = true
+	frame := Frame{Request: head, IsLast: true}
 	if err := stream.Send(&frame); err != nil {
 		return nil, err
 	}

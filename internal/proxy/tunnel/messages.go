@@ -59,6 +59,8 @@ type RequestHead struct {
 	ContentLength int64 `msg:"n,omitempty"`
 	// RecoveryID is the last forced recovery that the proxy knows. A node that has taken no part in it serves nothing.
 	RecoveryID string `msg:"R,omitempty"`
+	// EarlierRecoveryIDs are like RecoveryID, which does not imply a concurrent recovery.
+	EarlierRecoveryIDs []string `msg:"E,omitempty"`
 	// Shard is that of the request's repository, or 0.
 	Shard model.ShardID `msg:"s,omitempty"`
 	// StartsCommand is set for the first POST of a fetch whose advertisement the proxy has answered.
@@ -80,7 +82,7 @@ type ResponseHead struct {
 	IsForeign  bool    `msg:"F,omitempty"`
 	StatusCode int     `msg:"s"`
 	Fields     []Field `msg:"f"`
-	// RecoveryID is set if the node knows a later recovery than the request names.
+	// RecoveryID is the node's last recovery, unless that is RequestHead.RecoveryID.
 	RecoveryID string `msg:"R,omitempty"`
 	// OwnerURL is set if another node owns RequestHead.Shard.
 	OwnerURL string `msg:"o,omitempty"`
@@ -97,4 +99,6 @@ type NodeStatus struct {
 	// URL is the node's own, and PeerURLs are those of a few other nodes.
 	URL      string
 	PeerURLs []string
+	// SilentURLs are those of a few members that are not live. If the node is banned, they are the survivors.
+	SilentURLs []string
 }

@@ -406,9 +406,9 @@ func (z *Frame) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "ClusterID"
-	o = append(o, 0x85, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0x86, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ClusterID)
 	// string "ShardCount"
 	o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -424,6 +424,12 @@ func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PeerURLs)))
 	for za0001 := range z.PeerURLs {
 		o = msgp.AppendString(o, z.PeerURLs[za0001])
+	}
+	// string "SilentURLs"
+	o = append(o, 0xaa, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74, 0x55, 0x52, 0x4c, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SilentURLs)))
+	for za0002 := range z.SilentURLs {
+		o = msgp.AppendString(o, z.SilentURLs[za0002])
 	}
 	return
 }
@@ -493,6 +499,29 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "SilentURLs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SilentURLs")
+				return
+			}
+			if zb0003 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.SilentURLs) >= int(zb0003) {
+				z.SilentURLs = (z.SilentURLs)[:zb0003]
+			} else {
+				z.SilentURLs = make([]string, zb0003)
+			}
+			for za0002 := range z.SilentURLs {
+				z.SilentURLs[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SilentURLs", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -510,6 +539,10 @@ func (z *NodeStatus) Msgsize() (s int) {
 	s = 1 + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 11 + msgp.IntSize + 8 + msgp.BoolSize + 4 + msgp.StringPrefixSize + len(z.URL) + 9 + msgp.ArrayHeaderSize
 	for za0001 := range z.PeerURLs {
 		s += msgp.StringPrefixSize + len(z.PeerURLs[za0001])
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0002 := range z.SilentURLs {
+		s += msgp.StringPrefixSize + len(z.SilentURLs[za0002])
 	}
 	return
 }
@@ -579,8 +612,8 @@ func (z *PackOffer) Msgsize() (s int) {
 func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.IsProbe == false {
 		zb0001Len--
@@ -594,25 +627,29 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.StartsCommand == false {
+	if z.EarlierRecoveryIDs == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x80
 	}
-	if z.HasPackCache == false {
+	if z.StartsCommand == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.MayBeResent == false {
+	if z.HasPackCache == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Attempt == nil {
+	if z.MayBeResent == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.ResolvesAttempt == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.ResolvesAttempt == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -652,6 +689,14 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x52)
 			o = msgp.AppendString(o, z.RecoveryID)
 		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "E"
+			o = append(o, 0xa1, 0x45)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierRecoveryIDs)))
+			for za0002 := range z.EarlierRecoveryIDs {
+				o = msgp.AppendString(o, z.EarlierRecoveryIDs[za0002])
+			}
+		}
 		// string "s"
 		o = append(o, 0xa1, 0x73)
 		o, err = z.Shard.MarshalMsg(o)
@@ -659,22 +704,22 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Shard")
 			return
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			o = msgp.AppendBool(o, z.StartsCommand)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.HasPackCache)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "x"
 			o = append(o, 0xa1, 0x78)
 			o = msgp.AppendBool(o, z.MayBeResent)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			if z.Attempt == nil {
@@ -687,7 +732,7 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendBool(o, z.ResolvesAttempt)
@@ -788,6 +833,29 @@ func (z *RequestHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RecoveryID")
 				return
 			}
+		case "E":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierRecoveryIDs")
+				return
+			}
+			if zb0004 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.EarlierRecoveryIDs) >= int(zb0004) {
+				z.EarlierRecoveryIDs = (z.EarlierRecoveryIDs)[:zb0004]
+			} else {
+				z.EarlierRecoveryIDs = make([]string, zb0004)
+			}
+			for za0002 := range z.EarlierRecoveryIDs {
+				z.EarlierRecoveryIDs[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierRecoveryIDs", za0002)
+					return
+				}
+			}
 		case "s":
 			bts, err = z.Shard.UnmarshalMsg(bts)
 			if err != nil {
@@ -853,7 +921,11 @@ func (z *RequestHead) Msgsize() (s int) {
 	for za0001 := range z.Fields {
 		s += 1 + msgp.StringPrefixSize + len(z.Fields[za0001].Name) + msgp.StringPrefixSize + len(z.Fields[za0001].Value)
 	}
-	s += 2 + msgp.Int64Size + 2 + msgp.StringPrefixSize + len(z.RecoveryID) + 2 + z.Shard.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
+	s += 2 + msgp.Int64Size + 2 + msgp.StringPrefixSize + len(z.RecoveryID) + 2 + msgp.ArrayHeaderSize
+	for za0002 := range z.EarlierRecoveryIDs {
+		s += msgp.StringPrefixSize + len(z.EarlierRecoveryIDs[za0002])
+	}
+	s += 2 + z.Shard.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {

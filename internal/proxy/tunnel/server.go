@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -172,7 +173,8 @@ func (s *serverStream) serveRequest() (isReusable bool) {
 	defer exchange.release()
 	head, node := first.Request, s.server.node
 	switch {
-	case head.RecoveryID != "" && !node.HasRecovery(head.RecoveryID):
+	case head.RecoveryID != "" && !node.HasRecovery(head.RecoveryID),
+		slices.ContainsFunc(head.EarlierRecoveryIDs, func(id string) bool { return !node.HasRecovery(id) }):
 		exchange.response, exchange.isHeadComplete = ResponseHead{IsForeign: true}, true
 	case head.IsProbe:
 		exchange.response.Status = node.GetStatus()

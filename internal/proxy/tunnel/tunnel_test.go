@@ -69,6 +69,12 @@ func TestServer_servesNoRequestOfAnotherRecovery(t *testing.T) {
 	}
 }
 
+func TestServer_servesNoRequestWithAnUnknownEarlierRecovery(t *testing.T) {
+	head, err := dialNode(t, nil).Probe(t.Context(), &tunnel.RequestHead{RecoveryID: "known", EarlierRecoveryIDs: []string{"other"}})
+	require.NoError(t, err)
+	require.True(t, head.IsForeign)
+}
+
 func TestExchange_checksTheLengthOfABody(t *testing.T) {
 	conn := dialNode(t, func(exchange *tunnel.Exchange, request *http.Request) {
 		body, err := io.ReadAll(request.Body)

@@ -35,8 +35,11 @@ func (Node) GetStatus() *tunnel.NodeStatus {
 }
 
 // Start serves n on a loopback port until t ends.
-func (n Node) Start(t testing.TB) *url.URL {
-	server := tunnel.NewServer(n, time.Hour)
+func (n Node) Start(t testing.TB) *url.URL { return StartServer(t, n) }
+
+// StartServer serves node on a loopback port until t ends.
+func StartServer(t testing.TB, node tunnel.Node) *url.URL {
+	server := tunnel.NewServer(node, time.Hour)
 	go server.Serve()
 	upgrades := httpserver.New(httpserver.Config{
 		StallTimeout: time.Hour, IdleTimeout: time.Hour, MaxConnections: 10_000,
