@@ -39,4 +39,5 @@ Each audit record updates one more catalog row. For 72 hours after the upgrade t
 
 - The idempotency and push records of a repository token are limited for each token, and a namespace token can mint more tokens.
 - The revocation of a namespace token stores a row in every shard, but counts as one record.
+- Ref events still count against no quota. They are bounded by 8 MiB or twice the size of their repository, and a purge frees them.
 - Eight namespaces together can fill a disk down to 1 GiB.

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -82,4 +83,19 @@ func TestRecords_ofANamespaceLeaveALowDiskToOthers(t *testing.T) {
 
 	requireCommand(t, l, catalog.Command{Expire: true, Time: time.Now().Add(73 * time.Hour).UnixMilli()})
 	require.Zero(t, queryCatalog(t, l, func(c *catalog.Catalog) int64 { return c.GetAccountUsage(catalog.DeriveAccountID("a")) }))
+}
+
+func TestKnownIssue_newRepositoryTokensMultiplyTheLimitOfIdempotencyRecords(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1})
+	c.ownerDisk = diskspace.NewFixedMonitor(diskspace.MinForExtents - 1)
+	l := c.startNode(1).waitForLeader(1)
+	var err error
+	for index := byte(0); index < 2*kernel.NamespaceAllowanceBytes>>20 && err == nil; index++ {
+		call := &shardapi.IdempotencyRecordCall{Idempotency: model.Idempotency{Key: [16]byte{index}}, IdempotencyRecord: make([]byte, 1<<20)}
+		_, err = l.PutIdempotencyRecord(t.Context(), &shardapi.Target{Name: "a/b", TokenID: model.NewTokenID(l.ShardID)}, call)
+	}
+	knownbug.ExpectFailure(t, "idempotency records of many repository tokens", func(t require.TestingT) {
+		require.ErrorContains(t, err, "records of namespace a")
+	})
 }
