@@ -1,6 +1,9 @@
 package workspace
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // configuration maps the keys of the clone's Git configuration to their last values.
 type configuration map[string]string
@@ -48,4 +51,9 @@ func (values configuration) listFilters() map[string]bool {
 func (values configuration) hasFilter(name string) bool {
 	prefix := "filter." + name
 	return values[prefix+".clean"] != "" || values[prefix+".process"] != "" || values[prefix+".smudge"] != ""
+}
+
+// isEnabled reports whether key has another value than false.
+func (values configuration) isEnabled(key string) bool {
+	return !slices.Contains([]string{"", "false", "no", "off", "0"}, strings.ToLower(values[key]))
 }

@@ -175,6 +175,31 @@ func TestSave_takesModesFromTheIndexIfGitDoes(t *testing.T) {
 	require.Equal(t, "M c", target.run("git status --porcelain; git diff --summary"))
 }
 
+func TestSave_storesAFileWhoseNameGitSpellsOtherwise(t *testing.T) {
+	origin := startTest(t)
+	source := origin.clone(cipherOptions)
+	source.run(commitSecret + "git config core.ignoreCase true; mv a A; mv dir DIR; mv DIR/old.key DIR/OLD.KEY; echo x > IGNORED.LOG")
+	commit := source.save().Commit
+	require.Equal(t, ".gitattributes\n.gitignore\nA\nDIR/OLD.KEY\nDIR/b\nc", origin.run("git ls-tree -r --name-only "+commit))
+	require.NotContains(t, origin.run("git cat-file --batch-all-objects --batch"), "secret")
+	target := origin.clone(cipherOptions + " -c core.ignoreCase=true")
+	_, err := target.restore(false)
+	require.NoError(t, err)
+	require.Equal(t, "secret", target.run("cat DIR/OLD.KEY"))
+}
+
+func TestSave_succeedsIfGitCrashesWhileItConvertsAFile(t *testing.T) {
+	origin := startTest(t)
+	source, target := origin.clone(cipherOptions), origin.clone(cipherOptions)
+	source.run(commitSecret + "echo '* text=auto' >> .gitattributes; echo x | tee new new.key")
+	// Each conversion without a filter crashes, and the first one with a filter.
+	_, err := source.runSubprocess("save", `case "$*" in *safecrlf*"update-index --add"*) cat > .git/paths
+		if ! grep -q key .git/paths || mkdir .git/once; then touch "$GIT_INDEX_FILE.lock"; kill -BUS $$; fi
+		exec < .git/paths; esac`)
+	require.NoError(t, err)
+	target.requireRestore(source, false)
+}
+
 func TestSave_reportsNoTraceAsAnOmission(t *testing.T) {
 	options := startTest(t).clone("").getOptions()
 	options.Environment = append(options.Environment, "GIT_TRACE=1")

@@ -1,6 +1,7 @@
 package workspace
 
 import (
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -14,8 +15,8 @@ const lfsFilter = "lfs"
 // fileAttributes has the attributes that make git add convert a file.
 type fileAttributes struct {
 	filter string
-	// isConverted is set by the attributes for line endings, ident and the encoding. hasEncoding is set by the last.
-	isConverted, hasEncoding bool
+	// isConverted is set by the attributes for line endings, ident and the encoding.
+	isConverted bool
 }
 
 // readAttributes returns the attributes of those paths that have any.
@@ -33,10 +34,8 @@ func readAttributes(git gitRunner, paths []string) (map[string]fileAttributes, e
 			continue
 		case key == "filter" && value != "set":
 			attributes.filter = value
-		case key == "text" || key == "eol" || key == "crlf" || key == "ident":
+		case key == "text" || key == "eol" || key == "crlf" || key == "ident" || key == "working-tree-encoding":
 			attributes.isConverted = true
-		case key == "working-tree-encoding":
-			attributes.isConverted, attributes.hasEncoding = true, true
 		default:
 			continue
 		}
@@ -60,7 +59,7 @@ func (r *restoration) applySmudgeFilters() error {
 		return err
 	}
 	// As during the save, git takes attributes from the index where the working tree has no .gitattributes.
-	git := r.git.withSettings(privateSettings...).
+	git := r.git.withSettings(privateSettings...).withSettings(fmt.Sprint("core.ignoreCase=", values.isEnabled("core.ignorecase"))).
 		withVariables("GIT_INDEX_FILE=" + filepath.Join(r.temporaryDirectory, "filter-index"))
 	if _, err := git.run("read-tree", r.saved.indexCommit); err != nil {
 		return err

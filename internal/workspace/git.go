@@ -18,6 +18,8 @@ type gitRunner struct {
 	ctx                  context.Context
 	directory, input     string
 	environment, options []string
+	// temporaryIndexPath is set by forkIndex.
+	temporaryIndexPath string
 	// inheritedFiles stay open in git.
 	inheritedFiles []*os.File
 	// wasKilled, unless it is nil, is set if a signal ends git.

@@ -82,9 +82,12 @@ func (c *clone) forkIndex(git gitRunner, source string) (gitRunner, error) {
 	if err != nil {
 		return git, err
 	}
-	path := filepath.Join(directory, "index")
-	return git.withVariables("GIT_INDEX_FILE=" + path), copyIndexFile(source, path)
+	git.temporaryIndexPath = filepath.Join(directory, "index")
+	return git.withVariables("GIT_INDEX_FILE=" + git.temporaryIndexPath), copyIndexFile(source, git.temporaryIndexPath)
 }
+
+// removeIndexLock removes the lock that a crash of git leaves on an index of forkIndex. Git reports one that remains.
+func (g gitRunner) removeIndexLock() { _ = os.Remove(g.temporaryIndexPath + ".lock") }
 
 // indexCopy is a temporary copy of the clone's index at path.
 type indexCopy struct {

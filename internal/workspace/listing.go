@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // listing is the content of the working tree. A file is in it only if git lists it as tracked or as untracked and not
@@ -16,6 +18,8 @@ import (
 type listing struct {
 	// files has the regular files and symbolic links, and symlinks only the latter.
 	files, symlinks map[string]bool
+	// respelledPaths has the files that git lists in another case or Unicode normalization.
+	respelledPaths []string
 	// submodules has the gitlinks of the index whose directory exists.
 	submodules []string
 	// ignoredPaths has the ignored files and directories, and those of the protection list that still exist.
@@ -37,6 +41,8 @@ type lister struct {
 	isTrackedDirectory map[string]bool
 	// isUntrackedFile has the output of git ls-files --others, and isUntrackedDirectory the parents.
 	isUntrackedFile, isUntrackedDirectory map[string]bool
+	// isFoldedName has the listed files as foldName returns them, if git may spell a name otherwise than its directory.
+	isFoldedName map[string]bool
 	// isProtected is the protection list.
 	isProtected map[string]bool
 	// directories have been visited, and pendingDirectories are the next level.
@@ -64,6 +70,16 @@ func (c *clone) listWorkingTree(entries []indexEntry, untrackedPaths []string, i
 		l.isUntrackedFile[name] = !isRepository
 		addParents(l.isUntrackedDirectory, name)
 	}
+	values, err := c.getConfiguration()
+	if err != nil {
+		return listing{}, err
+	}
+	if values.isEnabled("core.ignorecase") || values.isEnabled("core.precomposeunicode") {
+		l.isFoldedName = map[string]bool{}
+		for _, name := range slices.Concat(listPaths(entries), untrackedPaths) {
+			l.isFoldedName[foldName(name)] = true
+		}
+	}
 	for len(l.pendingDirectories) > 0 {
 		for len(l.pendingDirectories) > 0 { // All listed directories share one git check-ignore.
 			l.readPendingDirectories()
@@ -80,6 +96,8 @@ func (c *clone) listWorkingTree(entries []indexEntry, untrackedPaths []string, i
 	slices.Sort(l.details[kindDirectory])
 	return l.listing, nil
 }
+
+func foldName(name string) string { return strings.ToLower(norm.NFC.String(name)) }
 
 func addParents(directories map[string]bool, name string) {
 	for name = path.Dir(name); !directories[name]; name = path.Dir(name) {
@@ -158,6 +176,9 @@ func (l *lister) classifyEntry(name string, fileType fs.FileMode) {
 	switch {
 	case isTracked:
 		l.addEntry(name, fileType)
+	case !isUntracked && l.isFoldedName != nil && !fileType.IsDir() && l.isFoldedName[foldName(name)]:
+		l.respelledPaths = append(l.respelledPaths, name)
+		l.addUntrackedEntry(name, fileType)
 	case isUntracked:
 		l.addUntrackedEntry(name, fileType)
 	case fileType.IsRegular() || fileType == fs.ModeSymlink:

@@ -127,24 +127,22 @@ func (s *snapshot) withholdFiles() error {
 func (s *snapshot) writePatchTree(isSparse map[string]bool) (string, error) {
 	// Git converts these files. It reads only those whose times differ from the index.
 	addedPaths := slices.Concat(s.submodules, s.filteredPaths)
-	var encodedPaths []string
+	var convertedPaths []string
 	var entries []indexEntry
-	convertsAll := s.values["core.autocrlf"] != "" && s.values["core.autocrlf"] != "false"
+	convertsAll := s.values.isEnabled("core.autocrlf")
 	for name, entry := range s.rawEntries {
 		old, isTracked := s.indexEntries[name]
 		switch attributes := s.attributes[name]; {
 		case old == entry || s.withheldPaths[name]:
 		case s.values.hasFilter(attributes.filter) && attributes.filter == lfsFilter: // The filter is bypassed.
 			entries = append(entries, entry)
-		case attributes.hasEncoding:
-			encodedPaths = append(encodedPaths, name)
 		case attributes.isConverted || convertsAll || isTracked && old.mode != entry.mode:
-			addedPaths = append(addedPaths, name)
+			convertedPaths = append(convertedPaths, name)
 		default:
 			entries = append(entries, entry)
 		}
 	}
-	if len(addedPaths)+len(encodedPaths)+len(s.withheldPaths)+len(s.unreadablePaths)+len(isSparse) == 0 {
+	if len(addedPaths)+len(convertedPaths)+len(s.withheldPaths)+len(s.unreadablePaths)+len(isSparse) == 0 {
 		return s.rawTree, nil
 	}
 	addedPaths = slices.DeleteFunc(addedPaths, func(name string) bool { return s.withheldPaths[name] })
@@ -156,20 +154,22 @@ func (s *snapshot) writePatchTree(isSparse map[string]bool) (string, error) {
 			removedPaths = append(removedPaths, name)
 		}
 	}
-	git := s.git.withRequiredFilters(s.filters).withSettings("core.safecrlf=false", "core.ignoreCase=false")
-	for _, name := range encodedPaths {
-		// Git refuses content that is invalid in its encoding. The patch then has it unconverted.
-		if _, err := s.addFiles(git, []string{name}); err != nil {
-			entries = append(entries, s.rawEntries[name])
-		}
-	}
+	git := s.git.withRequiredFilters(s.filters).withSettings("core.safecrlf=false")
 	// The conversions come first, because they read the attributes of a deleted .gitattributes from the index.
-	slices.Sort(addedPaths)
-	unstablePaths, err := s.addFiles(git, addedPaths)
-	if err != nil {
-		return "", err
+	for _, name := range convertFiles(git, slices.Sorted(slices.Values(convertedPaths))) {
+		entries = append(entries, s.rawEntries[name])
 	}
-	s.unstablePaths = append(s.unstablePaths, unstablePaths...)
+	slices.Sort(addedPaths)
+	for attempt := 1; ; attempt++ {
+		unstablePaths, err := s.addFiles(git, addedPaths)
+		if err == nil {
+			s.unstablePaths = append(s.unstablePaths, unstablePaths...)
+			break
+		} else if attempt == maxScanAttempts {
+			return "", err
+		}
+		git.removeIndexLock()
+	}
 	if err := git.updateIndex(removedPaths, "--force-remove"); err != nil {
 		return "", err
 	}
@@ -177,6 +177,19 @@ func (s *snapshot) writePatchTree(isSparse map[string]bool) (string, error) {
 		return "", err
 	}
 	return git.run("write-tree", "--missing-ok") // A partial clone lacks blobs that origin has.
+}
+
+// convertFiles adds the files at paths to the index of git, and returns those that git cannot convert, because they are
+// changing or invalid in their encoding. Only the patch depends on the conversion.
+func convertFiles(git gitRunner, paths []string) (failedPaths []string) {
+	if git.updateIndex(paths, "--add", "--remove", "--replace") == nil {
+		return nil
+	}
+	if git.removeIndexLock(); len(paths) == 1 || git.ctx.Err() != nil {
+		return paths
+	}
+	middle := len(paths) / 2
+	return slices.Concat(convertFiles(git, paths[:middle]), convertFiles(git, paths[middle:]))
 }
 
 func (s *snapshot) writeTrees(isSparse map[string]bool) (err error) {

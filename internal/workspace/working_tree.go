@@ -123,6 +123,11 @@ func (c *clone) classifyFiles(w *workingTree, index *indexCopy, filters map[stri
 		return err
 	}
 	maps.Copy(w.attributes, untrackedAttributes)
+	respelledAttributes, err := readAttributes(index.git, w.respelledPaths)
+	if err != nil {
+		return err
+	}
+	maps.Copy(w.attributes, respelledAttributes)
 	for _, name := range slices.Sorted(maps.Keys(w.attributes)) {
 		if !w.files[name] || w.symlinks[name] {
 			delete(w.attributes, name)

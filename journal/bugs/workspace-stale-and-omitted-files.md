@@ -27,3 +27,7 @@ Tests: `files_test.go` and `invariants_test.go` in `internal/workspace`, and `Te
 
 Wrong guess: that a restore should smudge every LFS file. That downloads what the saving clone had skipped, and fails for good on a missing
 object. The details now name the files that were pointers.
+
+Two more came from reading the first fix. It took every file that git does not list for ignored, but with `core.ignoreCase` or
+`core.precomposeUnicode` git lists a file under another spelling, and matches its attributes in any case. And it repeated only the scan after git crashed on a changing file, not the
+conversion for the patch.
