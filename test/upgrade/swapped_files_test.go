@@ -205,6 +205,21 @@ func TestMigration_verifiesNoPackAndIndexOfAnotherRepository(t *testing.T) {
 	require.Len(t, expected, countUnverified(d, expected))
 }
 
+func TestMigration_verifiesAPackThatOnlyAnAnnotatedTagReaches(t *testing.T) {
+	t.Parallel()
+	d := startRelease(t, testcluster.Version1Release, testcluster.Options{NodeCount: 1, ShardCount: 1})
+	target := d.createRepository("team/app", "sha1")
+	remote := d.node.GetRemote(target.Name)
+	target.CommitFile("data", testcluster.GenerateBytes(1, 2*largePushBytes))
+	target.RunGit("push", remote, "HEAD:refs/heads/release")
+	target.RunGit("tag", "--annotate", "--message=release", "v1")
+	target.RunGit("push", remote, "v1")
+	target.RunGit("push", remote, ":release")
+	require.Len(t, listExtentFiles(d.node), 2, "expected a pack and its index")
+	restartWithCurrentBinary(d)
+	d.waitForVerifiedFiles()
+}
+
 // waitForVerifiedFiles returns once the migration has verified every extent file.
 func (d *dataSet) waitForVerifiedFiles() {
 	testcluster.WaitUntil(d.t, func() error {

@@ -130,15 +130,15 @@ func mapVerified(file *chunkfile.File) ([]byte, error) {
 	return file.Map()
 }
 
-// isReferenced reports whether index has a commit or tag that a ref of version names, or that a later
-// pack depends on. Only the indexes that are inline or verified count.
+// isReferenced reports whether index has a commit or tag that a ref of version names or peels to, or that a
+// later pack depends on. Only the indexes that are inline or verified count.
 func isReferenced(store *filestore.Store, version *layer.Layer, record *layer.Pack, index *pack.Index) bool {
 	hasCommitOrTag := func(id object.ID) bool {
 		position, found := index.Find(id)
 		return found && (index.GetType(position) == object.TypeCommit || index.GetType(position) == object.TypeTag)
 	}
 	for ref := range layer.InheritRefs(nil).WithLayer(version).Iterate("") {
-		if hasCommitOrTag(ref.ID) {
+		if hasCommitOrTag(ref.ID) || !ref.Peeled.IsZero() && hasCommitOrTag(ref.Peeled) {
 			return true
 		}
 	}
