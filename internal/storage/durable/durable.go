@@ -25,10 +25,11 @@ func replaceFile(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err != nil {
+		_ = os.Remove(file.Name()) // The partial file would keep the disk full.
 		return err
 	}
 	return SyncDirectory(filepath.Dir(path))

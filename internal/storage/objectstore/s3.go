@@ -131,16 +131,13 @@ func (s *s3Store) readObject(ctx context.Context, name string, byteRange *string
 }
 
 func (s *s3Store) List(ctx context.Context, directory string) (objects []Object, err error) {
-	pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: new(s.prefix + directory + "/"), Delimiter: new("/")})
-	for pages.HasMorePages() {
-		page, err := pages.NextPage(ctx)
+	input := &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: new(s.prefix + directory + "/"), Delimiter: new("/")}
+	for isTruncated := true; isTruncated; {
+		page, err := s.readPage(ctx, input)
 		if err != nil {
 			return nil, s.describeError(directory, err)
 		}
-		// The SDK decodes any other document, and an empty body, as a last page without objects.
-		if page.IsTruncated == nil || *page.IsTruncated && !pages.HasMorePages() {
-			return nil, s.describeError(directory, errors.New("the response is not an S3 listing: it lacks IsTruncated or NextContinuationToken"))
-		}
+		isTruncated, input.ContinuationToken = *page.IsTruncated, page.NextContinuationToken
 		for _, listed := range page.Contents {
 			name := strings.TrimPrefix(aws.ToString(listed.Key), s.prefix)
 			objects = append(objects, Object{Name: name, Size: aws.ToInt64(listed.Size), ModifiedAt: aws.ToTime(listed.LastModified)})
@@ -148,6 +145,26 @@ func (s *s3Store) List(ctx context.Context, directory string) (objects []Object,
 	}
 	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) }) // Directory buckets list in any order.
 	return slices.CompactFunc(objects, func(a, b Object) bool { return a.Name == b.Name }), nil
+}
+
+// readPage repeats a request whose successful response is not a whole listing. The SDK repeats those that fail earlier.
+func (s *s3Store) readPage(ctx context.Context, input *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
+	for attempt := 1; ; attempt++ {
+		page, err := s.client.ListObjectsV2(ctx, input)
+		switch {
+		case err != nil && getHTTPStatus(err) != http.StatusOK:
+			return nil, err
+		case err != nil:
+		// The SDK decodes any other document, and an empty body, as a last page without objects.
+		case page.IsTruncated == nil || *page.IsTruncated && aws.ToString(page.NextContinuationToken) == "":
+			err = errors.New("the response is not an S3 listing: it lacks IsTruncated or NextContinuationToken")
+		default:
+			return page, nil
+		}
+		if attempt == maxS3Attempts {
+			return nil, err
+		}
+	}
 }
 
 func (s *s3Store) Delete(ctx context.Context, name string) error {

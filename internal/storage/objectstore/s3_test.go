@@ -6,6 +6,10 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,4 +64,36 @@ func TestS3_Put_sendsTheChecksumThatObjectLockRequires(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, store.Put(t.Context(), "d/a", []byte("abc")))
 	require.Equal(t, "kAFQmDzST7DWlj99KOF/cg==", <-checksums)
+}
+
+func TestS3_List_repeatsATruncatedPage(t *testing.T) {
+	pages := map[string]string{
+		"":     "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken><Contents><Key>d/a</Key></Contents></ListBucketResult>",
+		"next": "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>d/b</Key></Contents></ListBucketResult>",
+	}
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		page := pages[request.URL.Query().Get("continuation-token")]
+		writer.Header().Set("Content-Length", strconv.Itoa(len(page)))
+		if requestCount.Add(1)%2 == 1 {
+			page = page[:len(page)/2]
+		}
+		_, _ = io.WriteString(writer, page) // The client reports a failure.
+	}))
+	defer server.Close()
+	store, err := Open("s3://bucket", S3Config{Endpoint: server.URL, AccessKeyID: "key", SecretAccessKey: "secret"})
+	require.NoError(t, err)
+	objects, err := store.List(t.Context(), "d")
+	require.NoError(t, err)
+	require.Equal(t, []Object{{Name: "d/a"}, {Name: "d/b"}}, objects)
+}
+
+func TestDirectory_Put_leavesNoFileAfterAFailure(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, "d", "a"), 0o700))
+	store := directoryStore(directory)
+	require.Error(t, store.Put(t.Context(), "d/a", []byte("abc")))
+	objects, err := store.List(t.Context(), "d")
+	require.NoError(t, err)
+	require.Empty(t, objects)
 }
