@@ -531,12 +531,12 @@ paths:
     post:
       operationId: callBackupOperation
       summary: Read or import stored layers for `gitfleet backup`
-      description: It needs the admin token, and every operation is safe to repeat. docs/formats.md describes the binary messages.
+      description: It needs the admin token, and every operation is safe to repeat. docs/formats.md describes the binary messages, and the version that the Content-Type must declare.
       parameters:
         - name: operation
           in: path
           required: true
-          schema: { type: string, enum: [list-records, export-layer, read-extent, begin-import, import-step, finish-import, release-import, list-revocations, restore-revocations, describe-ancestor, require-version-5, link-fork] }
+          schema: { type: string, enum: [list-records, export-layer, read-extent, begin-import, import-step, finish-import, release-import, list-revocations, restore-revocations, describe-ancestor, link-fork] }
       requestBody:
         content: { application/vnd.gitfleet.backup.v1: { schema: { type: string, format: binary } } }
       responses:

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -20,7 +21,8 @@ func (c *Client) CallBackupOperation(ctx context.Context, operation string, mess
 	}
 	r := &request{
 		method: http.MethodPost, path: "/v1/backup/" + escapeSegment(operation), mediaTypes: []string{api.BackupMediaType},
-		body: append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...), bodyType: api.BackupMediaType, openFiles: openFiles,
+		body: append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...), openFiles: openFiles,
+		bodyType: fmt.Sprintf("%s; %s=%d", api.BackupMediaType, api.BackupVersionParameter, api.BackupCommandVersion),
 	}
 	err = c.retryAttempts(ctx, false, func(baseURL string) error {
 		response, err := c.sendOnce(ctx, baseURL, r)

@@ -14,6 +14,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Audit records are stored by the entry that makes the change](design/audit-log.md)
 - [Readers publish the seal of the audit log in one shard](design/audit-order.md)
 - [Leaders seal the audit log in memory, within a reservation](design/audit-seal-reservation.md)
+- [Which programs may handle a backup](design/backup-versions.md)
 - [Backup](design/backup.md)
 - [A forced recovery names the lost nodes and bans their disks](design/banned-disks.md)
 - [Batch packs](design/batch-packs.md)
@@ -211,7 +212,10 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An accepted author time broke `git log`](bugs/author-time-zone.md)
 - [One wrong response of a bucket made `backup delete` destroy kept backups](bugs/backup-deletion-evidence.md)
 - [A page of a backup's listing exceeded the frame limit](bugs/backup-page-exceeds-frame.md)
+- [An outage that had just ended made a backup partial](bugs/backup-partial-after-outage.md)
 - [Retention kept only damaged backups](bugs/backup-retention-of-damaged-data.md)
+- [Faults of a store that a backup command did not survive or report](bugs/backup-store-faults.md)
+- [A backup lost data in a program that was older than its writer](bugs/backup-through-older-program.md)
 - [The shipped balancers refused requests within the documented limits](bugs/balancers-below-the-limits.md)
 - [A rejoined node was banned when its placement directory was damaged](bugs/ban-after-damaged-records.md)
 - [Two ways in which a healthy disk was banned](bugs/bans-of-healthy-disks.md)
@@ -477,6 +481,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [After `--restore-window` was shortened, a restore returned an earlier repository](bugs/restore-after-shortened-window.md)
 - [A backup of cluster version 5 was not restored correctly before the rise](bugs/restore-before-the-rise.md)
 - [A restore counted a fork that inherits a lost pack as present](bugs/restore-beside-lost-pack.md)
+- [The scheduled backup broke a running or interrupted restore](bugs/restore-beside-the-timer.md)
 - [Two leads about restores that did not repeat](bugs/restore-leads.md)
 - [One damaged version failed the restore of intact forks](bugs/restore-of-damaged-version.md)
 - [After disk pressure, a restore returned an earlier repository of the name](bugs/restore-of-earlier-holder.md)
@@ -514,6 +519,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A partial revocation had two audit records](bugs/revocation-with-two-audit-records.md)
 - [A new landing gets an unknown outcome if its branch is rewound during the push](bugs/rewound-landing-outcome.md)
 - [A recovery did not restore token issuances or the pins of copied objects](bugs/rows-lost-in-recovery.md)
+- [A salvage reported success for a guessed lineage](bugs/salvage-guessed-lineage.md)
 - [A salvage trusted versions that no record described](bugs/salvage-inferred-versions.md)
 - [`search` could not find a carriage return](bugs/search-carriage-return.md)
 - [A search refused text that is not UTF-8](bugs/search-for-invalid-utf8.md)
@@ -545,6 +551,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A stream to a node with a blocked port waited for five minutes](bugs/stream-behind-firewall.md)
 - [A chain of forks outgrew a worker with superseded refs](bugs/superseded-refs.md)
 - [A node served and spread a pack file that had the name of another](bugs/swapped-extent-files.md)
+- [The migration never verified a pack that only an annotated tag reaches](bugs/tagged-pack-never-verified.md)
 - [Archives, spools and the rewriting of old packs filled every disk](bugs/temporary-files-filled-disks.md)
 - [CI passed without the tests whose prerequisite was missing](bugs/tests-skipped-in-ci.md)
 - [The third replay forgot the original](bugs/third-copy.md)

@@ -103,10 +103,16 @@ func (s *session) reportFailures(list backup.FailureList, consequence string) er
 	for _, failure := range list.Failures {
 		s.printProgress("%s: %s", failure.Name, failure.Error)
 	}
-	if list.FailedCount == 0 {
-		return nil
+	for _, damage := range list.Damage {
+		s.printProgress("damage: %s", damage.Describe())
 	}
-	return fmt.Errorf("repositories that %s: %d", consequence, list.FailedCount)
+	switch {
+	case list.FailedCount > 0:
+		return fmt.Errorf("repositories that %s: %d", consequence, list.FailedCount)
+	case len(list.Damage) > 0:
+		return errors.New("the salvage has found damage, so its repositories may differ from the original ones")
+	}
+	return nil
 }
 
 func newBackupListCommand() *cobra.Command {
@@ -116,7 +122,10 @@ func newBackupListCommand() *cobra.Command {
 			return err
 		}
 		if len(summaries) == 0 {
-			s.printProgress("the store does not exist, or has no finished backup")
+			if err := backup.CheckStoreExists(s.ctx, store); err != nil {
+				return err
+			}
+			s.printProgress("the store has no finished backup")
 		}
 		for _, summary := range summaries {
 			if summary.Error != "" {

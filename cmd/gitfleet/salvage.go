@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"gitfleet/internal/cluster/versiongate"
 	"gitfleet/internal/node"
 	"gitfleet/internal/shard/salvage"
 	"gitfleet/internal/storage/backup"
@@ -67,7 +68,11 @@ func (s *session) salvageDirectory(dataDirectory string, store objectstore.Store
 		return err
 	}
 	defer disk.Close()
-	report, err := backup.Salvage(s.ctx, disk, store, s.printProgress)
+	gate, err := versiongate.Open(dataDirectory, disk.GetNodeName())
+	if err != nil {
+		return err
+	}
+	report, err := backup.Salvage(s.ctx, disk, gate.GetClusterVersion(), store, s.printProgress)
 	if err != nil {
 		return err
 	}

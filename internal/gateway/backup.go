@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"mime"
 	"net/http"
 	"strconv"
 
@@ -36,8 +37,6 @@ var backupHandlers = map[string]func(*backupCall) ([]byte, error){
 	backupapi.ListOperation: (*backupCall).listRecords,
 	backupapi.ReadOperation: (*backupCall).readExtent,
 	backupapi.StepOperation: (*backupCall).importStep,
-
-	backupapi.RequireVersion5Operation: (*backupCall).requireVersion5,
 
 	backupapi.ListRevocationsOperation:    (*backupCall).listRevocations,
 	backupapi.RestoreRevocationsOperation: (*backupCall).restoreRevocations,
@@ -81,6 +80,9 @@ func (s *Server) serveBackupCall(c *call) error {
 	if err := c.ConfirmTokenKey(c.ctx); err != nil {
 		return err
 	}
+	if err := checkCommandVersion(c.request); err != nil {
+		return err
+	}
 	response, err := handler(&backupCall{call: c, server: s, message: message, files: body})
 	if err != nil {
 		return err
@@ -91,6 +93,21 @@ func (s *Server) serveBackupCall(c *call) error {
 	c.beginResponse(http.StatusOK, api.BackupMediaType)
 	_, err = c.writer.Write(response)
 	return err
+}
+
+// This compiles only while the two versions are equal.
+var _ [api.BackupCommandVersion]struct{} = [model.SupportedClusterVersion]struct{}{}
+
+// checkCommandVersion refuses a command that is older than this node, because it drops the fields of a record that it does not know.
+// The code is not status.Invalid, which earlier commands take for an operation that they can omit.
+func checkCommandVersion(request *http.Request) error {
+	_, parameters, _ := mime.ParseMediaType(request.Header.Get("Content-Type")) // An invalid header declares no version.
+	declared := parameters[api.BackupVersionParameter]
+	if version, err := strconv.Atoi(declared); err != nil || version < api.BackupCommandVersion {
+		return status.Errorf(status.Forbidden, "this `gitfleet backup` is older than the cluster and would lose data: it declares version %.20q, expected at least %d; "+
+			"replace its binary with that of the nodes", declared, api.BackupCommandVersion)
+	}
+	return nil
 }
 
 func (c *backupCall) decodeMessage(request msgp.Unmarshaler) error {
@@ -139,9 +156,9 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 	}
 	c.input = map[string]string{"name": published.Name, "id": request.Import.Repo.String(), "source_id": published.Origin.Source.Repo.String()}
 	request.Audit = c.newAuditRecord(model.GetNamespace(published.Name))
-	err := c.fitToClusterVersion(published)
+	var err error
 	if !published.ParentID.IsZero() {
-		err = cmp.Or(err, c.checkShard(published.ParentID.Shard()))
+		err = c.checkShard(published.ParentID.Shard())
 	}
 	for _, layerID := range published.State.Lineage.ListLayerIDs() {
 		err = cmp.Or(err, c.checkShard(layerID.Repo.Shard()))
@@ -155,27 +172,7 @@ func (c *backupCall) validateFinish(request *backupapi.FinishCall) error {
 func (c *backupCall) validateLink(request *backupapi.LinkCall) error {
 	c.input = map[string]string{"id": request.Fork.String(), "parent_id": request.Parent.String()}
 	request.Audit = c.newAuditRecord("") // The catalog sets the namespace.
-	_, err := c.requireVersion5()
-	return cmp.Or(err, c.checkShard(request.Parent.Shard()))
-}
-
-// fitToClusterVersion removes the fields of a restored record that need a later cluster version, or refuses it.
-func (c *backupCall) fitToClusterVersion(record *model.Repository) error {
-	if c.server.config.Directory.GetClusterVersion() >= model.ClusterVersion5 {
-		return nil
-	}
-	if err := record.CheckVersion4Restore(); err != nil {
-		return err
-	}
-	record.RootID, record.State.Adoptions, record.State.Landing = model.RepoID{}, 0, model.LandingUnset
-	return nil
-}
-
-func (c *backupCall) requireVersion5() ([]byte, error) {
-	if version := c.server.config.Directory.GetClusterVersion(); version < model.ClusterVersion5 {
-		return nil, status.Errorf(status.Invalid, "the cluster version is %d, expected %d", version, model.ClusterVersion5)
-	}
-	return backupapi.Empty{}.MarshalMsg(nil)
+	return c.checkShard(request.Parent.Shard())
 }
 
 func (c *backupCall) listRecords() ([]byte, error) {

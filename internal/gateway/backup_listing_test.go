@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -48,7 +49,7 @@ func TestListRecords_returnsAPageThatExceedsOneFrame(t *testing.T) {
 		body := string(binary.BigEndian.AppendUint32(nil, uint32(len(message)))) + string(message)
 		request, response := httptest.NewRequest(http.MethodPost, "/v1/backup/"+backupapi.ListOperation, strings.NewReader(body)), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+adminToken)
-		request.Header.Set("Content-Type", api.BackupMediaType)
+		request.Header.Set("Content-Type", api.BackupMediaType+"; version="+strconv.Itoa(api.BackupCommandVersion))
 		newTestServer(t, backend).ServeHTTP(response, request)
 		require.Equal(t, http.StatusOK, response.Code, response.Body.String())
 		var page shardapi.Repositories

@@ -1,7 +1,5 @@
 package model
 
-import "fmt"
-
 // ImportID names one attempt to bring the layers of a backed-up repository into Repo.
 type ImportID struct {
 	// Key is equal for the repetitions of a restore, and Nonce is random.
@@ -22,18 +20,6 @@ type CopySource struct {
 	Name string `msg:"n"`
 	// IsEmpty is set if the fork depends only on the ancestor's version 0, and that has no objects.
 	IsEmpty bool `msg:"e,omitempty"`
-}
-
-// CheckVersion4Restore fails if a node of cluster version 4 would lose a setting or the objects of a restored record.
-func (r *Repository) CheckVersion4Restore() error {
-	const remedy = "which requires cluster version 5; finish upgrading every node"
-	switch {
-	case r.State.Landing == LandingRebase:
-		return fmt.Errorf("repository %s has the setting landing=rebase, %s", r.Name, remedy)
-	case r.State.LFSMode != LFSUnset:
-		return fmt.Errorf("repository %s uses Git LFS, %s", r.Name, remedy)
-	}
-	return nil
 }
 
 // SelectBackedUpFields returns the part of the record that a backup keeps. The other fields describe

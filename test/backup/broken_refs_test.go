@@ -12,13 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/storage/backup"
 	"gitfleet/test/testcluster"
 )
 
-// lineageOmittingCluster exports the fork forkName without its lineage, so its refs to inherited objects are broken.
+// lineageOmittingCluster exports the fork forkName without its oldest ancestor, so the refs to that one's objects are broken.
 type lineageOmittingCluster struct {
 	backup.Cluster
 	forkName string
@@ -33,7 +32,7 @@ func (c lineageOmittingCluster) CallBackupOperation(ctx context.Context, operati
 	if _, err := response.UnmarshalMsg(encoded); err != nil || response.Repository.Name != c.forkName {
 		return encoded, err
 	}
-	response.Repository.State.Lineage = model.Lineage{}
+	response.Repository.State.Lineage.Ancestors = response.Repository.State.Lineage.Ancestors[1:]
 	return response.MarshalMsg(nil)
 }
 
@@ -76,4 +75,35 @@ func TestVerify_reportsTheBrokenRefsThatRestoreReports(t *testing.T) {
 	deletion, err := backup.Delete(t.Context(), f.store, backup.DeleteOptions{KeptCount: 1})
 	require.NoError(t, err)
 	require.Equal(t, []string{older.ID}, deletion.Deleted, "a ref that is broken in the cluster is no damage of the backup")
+}
+
+func TestVerify_reportsBrokenInheritedRefsAndTagTargets(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	commit := f.pushFile(tree, "team/base", fileBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "team/tagged"})
+	tree.RunGit("tag", "--annotate", "--message=release", "v1")
+	tree.RunGit("push", f.getRemote("team/tagged"), "v1")
+	for _, name := range []string{"team/inheriting", "team/repaired"} {
+		f.forkRepository("team/tagged", api.ForkRequest{Name: name})
+		f.pushOrphanBranch(name)
+	}
+	tree.RunGit("push", f.getRemote("team/repaired"), ":v1")
+	var source backup.Cluster = f.admin
+	for _, name := range []string{"team/tagged", "team/inheriting", "team/repaired"} {
+		source = lineageOmittingCluster{source, name}
+	}
+	f.createBackup(source)
+
+	verification, err := backup.Verify(t.Context(), f.store, "")
+	require.NoError(t, err)
+	report := f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"})
+	for _, failures := range [][]backup.Failure{verification.Failures, report.Failures} {
+		require.Len(t, failures, 2)
+		for index, suffix := range []string{"/inheriting", "/tagged"} {
+			require.Contains(t, failures[index].Name, suffix)
+			require.Contains(t, failures[index].Error, "refs/tags/v1 names the missing object "+commit)
+		}
+	}
 }

@@ -103,7 +103,7 @@ func TestSalvage_namesAnLFSObjectThatTheLaterAncestorLacks(t *testing.T) {
 	})
 	f.createBackup(f.admin)
 	_, err := f.salvageDirectory(forkDisk)
-	require.ErrorContains(t, err, fork+" points to the LFS object "+pointer.OID.String())
+	require.ErrorContains(t, err, fork+": it points to the LFS object "+pointer.OID.String())
 	f.restoreVerified(f, fork, "run/salvaged")
 	require.Contains(t, f.listRefs("run/salvaged"), forkCommit)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,7 +30,7 @@ func copyFile(t *testing.T, relativePath, source, target string) {
 	require.NoError(t, os.WriteFile(filepath.Join(target, relativePath), content, 0o600))
 }
 
-func TestSalvage_omitsAForkWhoseHistoryTheLaterAncestorLacks(t *testing.T) {
+func TestSalvage_namesAForkWhoseHistoryTheLaterAncestorLacks(t *testing.T) {
 	t.Parallel()
 	f := startSalvageFixture(t, 4, 8)
 	f.WaitUntilBalanced()
@@ -52,7 +53,7 @@ func TestSalvage_omitsAForkWhoseHistoryTheLaterAncestorLacks(t *testing.T) {
 	require.Equal(t, backup.StatusPartial, report.Status)
 }
 
-func TestSalvage_omitsAForkWithoutItsRecord(t *testing.T) {
+func TestSalvage_namesAForkWithoutItsRecord(t *testing.T) {
 	t.Parallel()
 	f := startSalvageFixture(t, 1, 1)
 	node := f.Nodes[0]
@@ -159,7 +160,7 @@ func TestSalvage_readsTheDatabasesOfAHalfInstalledSnapshot(t *testing.T) {
 	f.requireIntact("delta/app", refs)
 }
 
-func TestSalvage_omitsAForkWithAFileThatTheLaterAncestorLacks(t *testing.T) {
+func TestSalvage_namesAForkWithAFileThatTheLaterAncestorLacks(t *testing.T) {
 	t.Parallel()
 	f, tree := startSalvageFixture(t, 4, 8), testcluster.NewWorkTree(t)
 	f.WaitUntilBalanced()
@@ -182,5 +183,108 @@ func TestSalvage_omitsAForkWithAFileThatTheLaterAncestorLacks(t *testing.T) {
 	f.pruneNow("team/baseline")
 	f.createBackup(f.admin)
 	_, err := f.salvageDirectory(forkDisk)
-	require.ErrorContains(t, err, fork)
+	require.ErrorContains(t, err, fork+": it builds on object")
+}
+
+// pushOrphanBranch pushes a branch that needs no inherited object.
+func (f *fixture) pushOrphanBranch(name string) (commit string) {
+	tree := testcluster.NewWorkTree(f.t)
+	commit = tree.CommitFile("result", []byte("the only copy"))
+	tree.RunGit("push", f.getRemote(name), "HEAD:refs/heads/result")
+	return commit
+}
+
+func TestSalvage_savesWhatIsReadableOfAForkWithoutItsHistory(t *testing.T) {
+	t.Parallel()
+	f := startSalvageFixture(t, 4, 8)
+	f.WaitUntilBalanced()
+	f.Nodes[0].CreateRepository("team/baseline")
+	f.pushFile(testcluster.NewWorkTree(t), "team/baseline", rowBytes)
+	fork, forkNode := f.forkOntoOtherNode("team/baseline")
+	f.pushFile(testcluster.CloneWorkTree(t, f.getRemote(fork)), fork, inlineBytes)
+	commit := f.pushOrphanBranch(fork)
+	forkNode.Kill()
+	forkDisk := forkNode.CopyData()
+	forkNode.Start()
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), fork))
+	requireReadableBranch := func(name, expectedDamage string) {
+		_, err := f.salvageDirectory(forkDisk)
+		require.ErrorContains(t, err, fork+": "+expectedDamage)
+		_, err = runBackupCommand[backup.RestoreReport](t, f.buildEnvironment(), "restore", f.directory, fork, "--as", name)
+		require.ErrorContains(t, err, name+": "+expectedDamage)
+		clone := testcluster.CloneWorkTree(t, f.getRemote(name), "--single-branch", "--branch=result")
+		require.Contains(t, clone.RunGit("rev-parse", "HEAD"), commit)
+		clone.RunGit("fsck", "--strict")
+	}
+	requireReadableBranch("absent/fork", "it inherits version")
+
+	unrelated := testcluster.NewWorkTree(t)
+	unrelated.RunGit("commit", "--allow-empty", "--message", "unrelated")
+	unrelated.RunGit("push", "--force", f.getRemote("team/baseline"), "HEAD:refs/heads/main")
+	f.pruneNow("team/baseline")
+	f.createBackup(f.admin)
+	requireReadableBranch("later/fork", "it builds on object")
+}
+
+func TestSalvage_namesAForkWhoseDatabaseIsAheadOfItsRecord(t *testing.T) {
+	t.Parallel()
+	f, tree := startSalvageFixture(t, 1, 1), testcluster.NewWorkTree(t)
+	node := f.Nodes[0]
+	node.CreateRepository("team/baseline")
+	f.pushFile(tree, "team/baseline", inlineBytes)
+	tree.CommitFile("secret", []byte("secret"))
+	tree.RunGit("push", f.getRemote("team/baseline"), "HEAD:refs/heads/main")
+	f.forkRepository("team/baseline", api.ForkRequest{Name: "team/fork"})
+	node.Kill()
+	earlier := node.CopyData()
+	f.StartAll()
+	tree.RunGit("push", "--force", f.getRemote("team/fork"), "HEAD~:refs/heads/main")
+	f.pruneNow("team/fork")
+	content := []byte("weights")
+	require.NoError(t, node.TryUploadLFSObject("team/fork", testcluster.NewLFSPointer(content), content))
+	refs := f.listRefs("team/fork")
+	database, err := filepath.Rel(node.DataDirectory, f.waitForDatabase("team/fork"))
+	require.NoError(t, err)
+	node.Kill()
+	copyFile(t, database, node.DataDirectory, earlier)
+	f.StartAll()
+
+	_, err = f.salvageDirectory(earlier)
+	require.ErrorContains(t, err, "team/fork: its lineage is a guess")
+	report := f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"})
+	require.Len(t, report.Damage, 1)
+	require.Equal(t, "copy/fork", report.Damage[0].Name)
+	f.requireIntact("copy/fork", refs)
+	require.True(t, f.getRepository("copy/fork").RequireLFSObjects)
+}
+
+func TestSalvage_savesThePushesAfterALostPack(t *testing.T) {
+	t.Parallel()
+	f, tree := startSalvageFixture(t, 1, 1), testcluster.NewWorkTree(t)
+	node := f.Nodes[0]
+	node.CreateRepository("team/app")
+	node.CreateRepository("other/app")
+	f.pushFile(tree, "team/app", rowBytes)
+	earlierRefs := f.listRefs("team/app")
+	f.pushFile(tree, "team/app", fileBytes)
+	tree.RunGit("reset", "--hard", "HEAD~")
+	commit := tree.CommitFile("result", []byte("the only copy"))
+	tree.RunGit("push", f.getRemote("team/app"), "HEAD:refs/heads/result")
+	node.Kill()
+	disk := node.CopyData()
+	require.NoError(t, os.RemoveAll(filepath.Join(disk, "blobs")))
+	f.StartAll()
+
+	report, err := f.salvageDirectory(disk)
+	require.ErrorContains(t, err, "team/app: it is saved at version")
+	require.EqualValues(t, 3, report.RepositoryCount)
+	match := regexp.MustCompile(`(\S+): it is version \d+ of team/app without the lost packs`).FindStringSubmatch(err.Error())
+	require.NotNil(t, match, "%v", err)
+	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "earlier"}).Failures)
+	f.requireIntact("earlier/app", earlierRefs)
+	restored := f.restoreBackup(f.admin, backup.RestoreOptions{Selection: match[1], NewName: "later/app"})
+	require.Contains(t, restored.Failures[0].Error, "refs/heads/main names the missing object")
+	clone := testcluster.CloneWorkTree(t, f.getRemote("later/app"), "--single-branch", "--branch=result")
+	require.Contains(t, clone.RunGit("rev-parse", "HEAD"), commit)
+	clone.RunGit("fsck", "--strict")
 }

@@ -208,7 +208,10 @@ func TestForceRecover_setsAsideTheDatabasesThatAreAheadOfTheLog(t *testing.T) {
 		match := regexp.MustCompile(`(\S+) has the writes that a forced recovery dropped from repository ` + repository.ID).FindStringSubmatch(output)
 		require.NotNil(t, match, "%s in %s", repository.Name, output)
 		restoreOutput, err := d.runCommand("backup", "restore", store, match[1], "--as", "later/"+repository.ID)
-		require.NoError(t, err, restoreOutput)
+		if repository == &unrecorded {
+			require.Contains(t, restoreOutput, "its lineage is a guess")
+		}
+		require.Equal(t, repository == &unrecorded, err != nil, restoreOutput)
 		d.verifyClone("later/"+repository.ID, tip)
 	}
 	d.verifyClone(rewound.Name, newTip)

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -11,35 +12,46 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// Release 0.4 would drop the setting landing, and collect the LFS objects as garbage.
-func TestBackup_withFeaturesOfVersion5IsNotRestoredThroughVersion4(t *testing.T) {
+// An operator replaces the backup command, backs up, upgrades, and then returns to the previous release with empty disks.
+func TestBackup_isRestoredOnlyAtTheClusterVersionOfItsSourceOrAbove(t *testing.T) {
 	t.Parallel()
-	source := newDataSet(t, testcluster.Start(t, testcluster.Options{NodeCount: 1, ShardCount: 1}))
-	plainStore, store, content := t.TempDir(), t.TempDir(), []byte("content")
-	pointer := testcluster.NewLFSPointer(content)
-	source.node.CreateRepository("plain/app")
-	require.NoError(t, source.runBackupCommand("create", plainStore))
-	source.node.CreateRepository("team/models")
-	require.NoError(t, source.node.TryUploadLFSObject("team/models", pointer, content))
-	source.node.Call(http.MethodPost, "/v1/repos", api.CreateRequest{Name: "team/linear", Landing: api.LandingRebase}, nil)
-	require.NoError(t, source.runBackupCommand("create", store))
-	source.cluster.KillAll()
+	for _, release := range []string{testcluster.Version4Release, testcluster.Version5Release} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			source, earlierStore, laterStore := startSingleNode(t, release), t.TempDir(), t.TempDir()
+			releasedExecutable, app := source.node.Command[0], source.createRepository("team/app", "sha1")
+			source.pushCommit(app, largePushBytes)
+			source.node.Command[0] = testcluster.GetExecutable(t) // It selects the command line. The node keeps running.
+			require.NoError(t, source.runBackupCommand("create", earlierStore))
+			restartWithCurrentBinary(source)
+			require.NoError(t, source.runBackupCommand("create", laterStore))
+			source.cluster.KillAll()
 
-	d := startRelease(t, testcluster.Version4Release, testcluster.Options{NodeCount: 1, ShardCount: 1})
-	require.NoError(t, d.runBackupCommand("restore", plainStore))
-	require.ErrorContains(t, d.runBackupCommand("restore", store), "format version 2")
-	d.node.Command[0] = testcluster.GetExecutable(t) // It selects the command line. The node keeps running.
-	require.NoError(t, d.runBackupCommand("restore", store, "plain", "--as", "copy"))
-	for _, name := range []string{"team/models", "team/linear"} {
-		require.ErrorContains(t, d.runBackupCommand("restore", store, name), "requires cluster version 5")
-		require.Equal(t, http.StatusNotFound, d.node.Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
+			target := startSingleNode(t, release)
+			target.node.Command[0] = releasedExecutable
+			require.ErrorContains(t, target.runBackupCommand("restore", earlierStore), "use the release that wrote it")
+			target.node.Command[0] = testcluster.GetExecutable(t)
+			require.ErrorContains(t, target.runBackupCommand("restore", laterStore), fmt.Sprint("requires cluster version ", model.SupportedClusterVersion))
+			require.Equal(t, http.StatusNotFound, target.node.Send(http.MethodGet, "/v1/repos/team/app", nil).StatusCode)
+			require.NoError(t, target.runBackupCommand("restore", earlierStore))
+			app.Token = target.cluster.AdminToken
+			target.verifyRepository(app, target.node)
+		})
 	}
+}
 
+// An earlier command would drop the fields of a record that it does not know.
+func TestBackup_commandOfAnEarlierReleaseIsRefused(t *testing.T) {
+	t.Parallel()
+	d, store := startSingleNode(t, testcluster.Version3Release), t.TempDir()
+	d.node.CreateRepository("team/app")
+	require.NoError(t, d.runBackupCommand("create", store))
 	restartWithCurrentBinary(d)
-	require.NoError(t, d.runBackupCommand("restore", store, "team"))
-	downloaded, err := d.node.TryDownloadLFSObject("team/models", pointer)
-	require.NoError(t, err)
-	require.Equal(t, content, downloaded)
+	for _, release := range []string{testcluster.Version3Release, testcluster.Version4Release, testcluster.Version5Release} {
+		d.node.Command[0] = testcluster.GetReleasedExecutable(t, release)
+		require.ErrorContains(t, d.runBackupCommand("create", t.TempDir()), "replace its binary")
+		require.ErrorContains(t, d.runBackupCommand("restore", store, "team", "--as", "copy"), "replace its binary")
+	}
 }
 
 // A node that was no voter at the crash only delays the rise, and returns with a directory of the old version.

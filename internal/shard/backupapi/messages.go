@@ -23,8 +23,6 @@ const (
 	ReleaseOperation = "release-import"
 	// DescribeAncestorOperation is status.Invalid before cluster version 4.
 	DescribeAncestorOperation = "describe-ancestor"
-	// RequireVersion5Operation is status.Invalid before cluster version 5, also for a gateway that does not know it.
-	RequireVersion5Operation = "require-version-5"
 	// LinkOperation is status.Invalid before cluster version 5.
 	LinkOperation = "link-fork"
 )

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"gitfleet/api"
 	"gitfleet/client"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
@@ -29,6 +30,7 @@ const (
 // Cluster is implemented by *client.Client.
 type Cluster interface {
 	CallBackupOperation(ctx context.Context, operation string, message []byte, openFiles func() io.Reader) ([]byte, error)
+	GetCluster(ctx context.Context) (*api.Cluster, error)
 }
 
 // LogFunc receives progress messages and warnings. Calls may be concurrent.
@@ -74,6 +76,12 @@ func callWithRetries(ctx context.Context, cluster Cluster, operation string, req
 		return err
 	})
 	return response, err
+}
+
+func getClusterStatus(ctx context.Context, cluster Cluster) (*api.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return cluster.GetCluster(ctx)
 }
 
 // recordScanner reads the live repositories with a prefix, in name order.

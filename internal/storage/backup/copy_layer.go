@@ -26,6 +26,10 @@ type layerCopier struct {
 	packs            map[backupapi.Hash]*storedPart
 }
 
+func (c *creation) newLayerCopier() *layerCopier {
+	return &layerCopier{creation: c, refParts: map[backupapi.Hash]block{}, groups: map[backupapi.Hash]block{}, packs: map[backupapi.Hash]*storedPart{}}
+}
+
 func isNotFound(err error) bool { return client.GetCode(err) == client.CodeNotFound }
 
 // copyRepository returns a record all of whose layers are in the backup, or nil if the repository has been
@@ -47,13 +51,22 @@ func (c *creation) copyRepository(ctx context.Context, listed *model.Repository)
 		repository, err = c.copyCurrentVersion(ctx, listed)
 		return err
 	})
-	if isClusterError(err) {
-		// A listing needs every shard, so it tells an outage from a fault of this repository.
-		if _, listErr := callCluster(ctx, c.cluster, backupapi.ListOperation, &backupapi.ListCall{Limit: 1}); listErr != nil {
-			return nil, errors.Unwrap(listErr)
+	if isTransient(err) {
+		// An outage may have ended since the last attempt, so only a failure between two successful listings omits the repository.
+		if err = c.checkOutage(ctx); err == nil {
+			repository, err = c.copyCurrentVersion(ctx, listed)
 		}
 	}
+	if isClusterError(err) {
+		err = cmp.Or(c.checkOutage(ctx), err)
+	}
 	return repository, err
+}
+
+// checkOutage tells an outage from a fault of one repository, because a listing needs every shard. Its error ends the backup.
+func (c *creation) checkOutage(ctx context.Context) error {
+	_, err := callCluster(ctx, c.cluster, backupapi.ListOperation, &backupapi.ListCall{Limit: 1})
+	return errors.Unwrap(err)
 }
 
 // reuseLayer reports whether the backup has the layer, after taking it from the base if that is possible.
@@ -100,7 +113,7 @@ func (c *creation) copyInheritedLayer(ctx context.Context, layerID model.LayerID
 // copyLayer also returns the response with an error that follows it. The versions of a repository are
 // exported concurrently but stored one at a time, so that each finds the blocks of the others.
 func (c *creation) copyLayer(ctx context.Context, call *backupapi.ExportCall) (*backupapi.ExportResponse, error) {
-	copier := &layerCopier{creation: c, refParts: map[backupapi.Hash]block{}, groups: map[backupapi.Hash]block{}, packs: map[backupapi.Hash]*storedPart{}}
+	copier := c.newLayerCopier()
 	exported, err := copier.exportLayer(ctx, call)
 	if err != nil || exported.LayerID.Seq == 0 {
 		return exported, err
@@ -123,15 +136,27 @@ func (c *creation) copyLayer(ctx context.Context, call *backupapi.ExportCall) (*
 }
 
 // callUnlessFailing fails at once if maxAttempts calls on subject, a repository or an extent, have been
-// unavailable. Otherwise each fork of a broken baseline would wait for the same timeouts.
+// unavailable. Otherwise each fork of a broken baseline would wait for the same timeouts. The last of
+// those calls lies between two successful listings, so the failures during an outage do not suffice.
 func (c *creation) callUnlessFailing(ctx context.Context, subject any, operation string, request msgp.Marshaler) ([]byte, error) {
 	value, _ := c.failedCalls.Load(subject)
 	failures, _ := value.([]error)
 	if len(failures) >= maxAttempts {
 		return nil, clusterError{&client.Error{Message: failures[0].Error()}}
 	}
+	isLastCall := len(failures) == maxAttempts-1
+	if isLastCall {
+		if err := c.checkOutage(ctx); err != nil {
+			return nil, err
+		}
+	}
 	response, err := callCluster(ctx, c.cluster, operation, request)
 	if isTransient(err) && ctx.Err() == nil && client.GetCode(err) != string(status.Overloaded) {
+		if isLastCall {
+			if err := c.checkOutage(ctx); err != nil {
+				return nil, err
+			}
+		}
 		c.failedCalls.Store(subject, append(slices.Clip(failures), err))
 	}
 	return response, err

@@ -62,6 +62,8 @@ type creation struct {
 	unfinishedPacks             sync.Map // model.RepoID -> layerCopier.packs of a failed attempt
 	failedCalls                 sync.Map // subject of callUnlessFailing -> []error
 	readSlots                   *semaphore.Weighted
+	// unlistedRecords has the results of salvager.saveRemainder.
+	unlistedRecords []model.Repository
 	// copyVersion is copyRepository, or its replacement in a salvage.
 	copyVersion func(ctx context.Context, listed *model.Repository) (*model.Repository, error)
 }
@@ -118,7 +120,10 @@ func runCreation(ctx context.Context, cluster Cluster, store objectstore.Store, 
 	if err := prepare(ctx, c, ids, checkpoints); err != nil {
 		return nil, err
 	}
-	if err := c.copyRepositories(ctx, records); err != nil {
+	if err = c.copyRepositories(ctx, records); err == nil {
+		err = cmp.Or(c.addUnlistedRecords(ctx), c.recordSourceVersion(ctx))
+	}
+	if err != nil {
 		_ = c.writeCheckpoint() // Without it, the next backup only copies more.
 		return nil, fmt.Errorf("the backup is not finished; run the command again to continue it: %w", err)
 	}
@@ -129,6 +134,15 @@ func runCreation(ctx context.Context, cluster Cluster, store objectstore.Store, 
 		_ = store.Delete(ctx, path.Join(checkpointDirectory, id)) // The next backup tries again.
 	}
 	return c.manifest.getSummary(c.id), nil
+}
+
+// recordSourceVersion follows the last export, because the cluster version can rise during a backup.
+func (c *creation) recordSourceVersion(ctx context.Context) error {
+	source, err := getClusterStatus(ctx, c.cluster)
+	if err == nil {
+		c.manifest.SourceVersion = max(c.manifest.SourceVersion, model.ClusterVersion(source.ClusterVersion).Normalize())
+	}
+	return err
 }
 
 // getBundleSize returns 0 unless this backup may refer to the bundle.
@@ -235,7 +249,6 @@ func (c *creation) recordResult(records *tableWriter, result copyResult) error {
 	stored := result.repository.SelectBackedUpFields()
 	stored.CopySources, stored.RootID = result.sources, result.repository.GetRootID()
 	c.manifest.RepositoryCount++
-	c.manifest.needsClusterVersion5 = c.manifest.needsClusterVersion5 || stored.CheckVersion4Restore() != nil
 	return records.addEntry(stored.Name, encodeValue(&stored))
 }
 

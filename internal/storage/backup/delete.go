@@ -8,6 +8,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,7 @@ var bundlePattern = regexp.MustCompile(`^bundles/[0-9a-f]{24}(\.tmp)?$`)
 type DeleteOptions struct {
 	ID string
 	// KeptCount, unless it is 0, selects the backups before the newest KeptCount complete ones that match their checksums.
+	// It selects no salvage, which may be the only copy of a push, and no backup whose restore is unfinished.
 	KeptCount int
 }
 
@@ -36,7 +38,7 @@ type Deletion struct {
 // Delete removes the selected backups and all checkpoints, and then every bundle that no backup needs.
 func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions) (*Deletion, error) {
 	// Taking the lock would create a store whose location is mistyped.
-	if err := checkStoreExists(ctx, store); err != nil {
+	if err := CheckStoreExists(ctx, store); err != nil {
 		return nil, err
 	}
 	lock, err := acquireLock(ctx, store, deleteLock)
@@ -63,15 +65,17 @@ func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions)
 	if err != nil {
 		return nil, err
 	}
+	// Without these objects and the checkpoints, no later backup can come to need an unused bundle.
+	if err := deleteManifests(ctx, lock, result, options); err != nil {
+		return nil, err
+	}
 	var names, keptIDs []string
 	for _, id := range ids {
-		name := path.Join(manifestDirectory, id)
 		if slices.Contains(result.Deleted, id) {
-			names = append(names, name)
 			continue
 		}
 		keptIDs = append(keptIDs, id)
-		kept, err := readManifest(ctx, store, name)
+		kept, err := readManifest(ctx, store, path.Join(manifestDirectory, id))
 		if errors.Is(err, errDamaged) {
 			clear(unused)
 			result.addWarning("no space is freed until backup %s is deleted, because its bundles are unknown: %v", id, err)
@@ -90,7 +94,6 @@ func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions)
 	for _, id := range checkpoints {
 		names = append(names, path.Join(checkpointDirectory, id))
 	}
-	// Without these objects, no later backup can come to need an unused bundle.
 	if err := deleteObjects(ctx, lock, names); err != nil {
 		return nil, err
 	}
@@ -107,6 +110,57 @@ func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions)
 	return result, deleteObjects(ctx, lock, names)
 }
 
+// deleteManifests deletes result.Deleted, after removing from it the backups that a restore needs. A restore writes its marker
+// and then reads the manifest, so the listing after the deletion has the marker of every restore that has read one.
+func deleteManifests(ctx context.Context, lock *storeLock, result *Deletion, options DeleteOptions) error {
+	if _, err := excludeRestoredBackups(ctx, lock, result, options); err != nil {
+		return err
+	}
+	var names []string
+	contents := map[string][]byte{}
+	for _, id := range result.Deleted {
+		name := path.Join(manifestDirectory, id)
+		content, err := lock.store.Get(ctx, name)
+		if err != nil {
+			return err
+		}
+		names, contents[id] = append(names, name), content
+	}
+	if err := deleteObjects(ctx, lock, names); err != nil {
+		return err
+	}
+	obsoleteMarkers, err := excludeRestoredBackups(ctx, lock, result, options)
+	for id, content := range contents {
+		if !slices.Contains(result.Deleted, id) {
+			err = errors.Join(err, lock.store.Put(ctx, path.Join(manifestDirectory, id), content))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return deleteObjects(ctx, lock, obsoleteMarkers)
+}
+
+// excludeRestoredBackups removes from result.Deleted the backups of running restores and, unless options names one, of interrupted
+// ones. It fails if that is the named one. It returns the markers that have expired, or whose backup is deleted.
+func excludeRestoredBackups(ctx context.Context, lock *storeLock, result *Deletion, options DeleteOptions) (obsoleteMarkers []string, _ error) {
+	markers, err := listMarkers(ctx, lock.store)
+	for _, marker := range markers {
+		age, index := lock.acquiredAt.Sub(marker.ModifiedAt), slices.Index(result.Deleted, marker.backupID)
+		isRequested := marker.backupID == options.ID
+		if age > markerLifetime || isRequested && age > lockExpiry {
+			obsoleteMarkers = append(obsoleteMarkers, marker.Name)
+		} else if index >= 0 {
+			result.Deleted = slices.Delete(result.Deleted, index, index+1)
+			result.addWarning("backup %s is kept, because its restore is unfinished", marker.backupID)
+			if isRequested {
+				err = fmt.Errorf("`gitfleet backup restore` is reading backup %s; if it has stopped, run the command again in %s", options.ID, (lockExpiry - age).Round(time.Second))
+			}
+		}
+	}
+	return obsoleteMarkers, err
+}
+
 func (d *Deletion) addWarning(format string, arguments ...any) {
 	if d.Warning != "" {
 		d.Warning += "; "
@@ -118,7 +172,12 @@ func (d *Deletion) addWarning(format string, arguments ...any) {
 func selectBackups(ctx context.Context, store objectstore.Store, summaries []*Summary, options DeleteOptions) (*Deletion, error) {
 	result, intactCount, verifier := &Deletion{Deleted: []string{}}, 0, newVerifier(store)
 	for index, summary := range slices.Backward(summaries) {
-		if summary.ID == options.ID || options.KeptCount > 0 && intactCount == options.KeptCount {
+		isReplaced := options.KeptCount > 0 && intactCount == options.KeptCount
+		if isReplaced && summary.SalvagedNode != "" {
+			result.addWarning("salvage %s is kept until `gitfleet backup delete --backup %[1]s`", summary.ID)
+			continue
+		}
+		if summary.ID == options.ID || isReplaced {
 			result.Deleted = append(result.Deleted, summary.ID)
 			continue
 		}
@@ -150,8 +209,8 @@ func checkListedBackups(ctx context.Context, store objectstore.Store, expectedID
 	return err
 }
 
-// checkStoreExists fails unless store has a backup, which may be unfinished.
-func checkStoreExists(ctx context.Context, store objectstore.Store) error {
+// CheckStoreExists fails unless store has a backup, which may be unfinished.
+func CheckStoreExists(ctx context.Context, store objectstore.Store) error {
 	for _, directory := range []string{manifestDirectory, checkpointDirectory, lockDirectory, bundleDirectory} {
 		objects, err := store.List(ctx, directory)
 		if len(objects) > 0 || err != nil {

@@ -28,6 +28,7 @@ const (
 	manifestDirectory   = "manifests"
 	checkpointDirectory = "checkpoints"
 	lockDirectory       = "locks"
+	markerDirectory     = "restores"
 )
 
 // bundleID is random.
@@ -103,6 +104,14 @@ type Failure struct {
 	Error string `msg:"e" json:"error"`
 }
 
+// Describe returns Error after Name, unless that is empty.
+func (f Failure) Describe() string {
+	if f.Name == "" {
+		return f.Error
+	}
+	return f.Name + ": " + f.Error
+}
+
 // manifest describes a finished backup. A checkpoint is a manifest without Repositories.
 type manifest struct {
 	// StartedAt and FinishedAt are Unix milliseconds.
@@ -121,8 +130,10 @@ type manifest struct {
 	RevokedTokens []model.TokenID `msg:"v,omitempty"`
 	// SalvagedNode is the name of the node from whose directory Salvage has written the backup, or empty.
 	SalvagedNode string `msg:"N,omitempty"`
-	// needsClusterVersion5 selects the version that writeManifest writes.
-	needsClusterVersion5 bool `msg:"-"`
+	// SourceVersion is the cluster version of the data. Format versions 1 and 2 omit it.
+	SourceVersion model.ClusterVersion `msg:"V,omitempty"`
+	// Damage lists what a salvage has guessed or could not read. An empty Name stands for any repository.
+	Damage []Failure `msg:"D,omitempty"`
 }
 
 // makeLayerKey sorts the versions of a repository by their sequence numbers.

@@ -354,8 +354,8 @@ func (z *layerEntry) Msgsize() (s int) {
 func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.IsFull == false {
 		zb0001Len--
@@ -368,6 +368,10 @@ func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.SalvagedNode == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Damage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -455,6 +459,27 @@ func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "N"
 			o = append(o, 0xa1, 0x4e)
 			o = msgp.AppendString(o, z.SalvagedNode)
+		}
+		// string "V"
+		o = append(o, 0xa1, 0x56)
+		o, err = z.SourceVersion.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceVersion")
+			return
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "D"
+			o = append(o, 0xa1, 0x44)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Damage)))
+			for za0006 := range z.Damage {
+				// map header, size 2
+				// string "n"
+				o = append(o, 0x82, 0xa1, 0x6e)
+				o = msgp.AppendString(o, z.Damage[za0006].Name)
+				// string "e"
+				o = append(o, 0xa1, 0x65)
+				o = msgp.AppendString(o, z.Damage[za0006].Error)
+			}
 		}
 	}
 	return
@@ -668,6 +693,60 @@ func (z *manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SalvagedNode")
 				return
 			}
+		case "V":
+			bts, err = z.SourceVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SourceVersion")
+				return
+			}
+		case "D":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damage")
+				return
+			}
+			if cap(z.Damage) >= int(zb0010) {
+				z.Damage = (z.Damage)[:zb0010]
+			} else {
+				z.Damage = make([]Failure, zb0010)
+			}
+			for za0006 := range z.Damage {
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Damage", za0006)
+					return
+				}
+				for zb0011 > 0 {
+					zb0011--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Damage", za0006)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "n":
+						z.Damage[za0006].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Damage", za0006, "Name")
+							return
+						}
+					case "e":
+						z.Damage[za0006].Error, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Damage", za0006, "Error")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Damage", za0006)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -702,7 +781,10 @@ func (z *manifest) Msgsize() (s int) {
 	for za0005 := range z.RevokedTokens {
 		s += z.RevokedTokens[za0005].Msgsize()
 	}
-	s += 2 + msgp.StringPrefixSize + len(z.SalvagedNode)
+	s += 2 + msgp.StringPrefixSize + len(z.SalvagedNode) + 2 + z.SourceVersion.Msgsize() + 2 + msgp.ArrayHeaderSize
+	for za0006 := range z.Damage {
+		s += 1 + 2 + msgp.StringPrefixSize + len(z.Damage[za0006].Name) + 2 + msgp.StringPrefixSize + len(z.Damage[za0006].Error)
+	}
 	return
 }
 

@@ -61,6 +61,8 @@ type storeLock struct {
 	store       objectstore.Store
 	name        string
 	stopRenewal func()
+	// acquiredAt is from the clock of the store.
+	acquiredAt time.Time
 
 	mutex sync.Mutex
 	// renewedAt has no monotonic reading, because that clock stops while a machine is suspended.
@@ -69,33 +71,43 @@ type storeLock struct {
 
 // acquireLock fails if a lock of another kind exists. The caller releases the result.
 func acquireLock(ctx context.Context, store objectstore.Store, kind string) (*storeLock, error) {
-	lock := &storeLock{store: store, name: newLockName(kind), renewedAt: time.Now().Round(0)}
-	if err := store.Put(ctx, lock.name, []byte(kind)); err != nil {
+	lock, err := writeRenewedObject(ctx, store, newLockName(kind))
+	if err == nil {
+		err = lock.checkOtherLocks(ctx, kind)
+	}
+	if err != nil {
+		lock.release() // The store may have applied a request that was canceled.
 		return nil, err
+	}
+	return lock, nil
+}
+
+// writeRenewedObject also returns a lock with an error. The object is empty, so that a full disk has space for it.
+func writeRenewedObject(ctx context.Context, store objectstore.Store, name string) (*storeLock, error) {
+	lock := &storeLock{store: store, name: name, renewedAt: time.Now().Round(0), stopRenewal: func() {}}
+	if err := store.Put(ctx, name, []byte{}); err != nil {
+		return lock, err
 	}
 	renewing, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
-		for wait.Sleep(renewing, lockRenewalInterval) && lock.checkHeld() == nil {
-			lock.renew(renewing, kind)
+		// A lock that others may have removed must not return. A restoreMarker may.
+		for wait.Sleep(renewing, lockRenewalInterval) && (lock.checkHeld() == nil || parseLockKind(name) == "") {
+			lock.renew(renewing)
 		}
 	})
 	lock.stopRenewal = func() {
 		cancel()
 		renewal.Wait()
 	}
-	if err := lock.checkOtherLocks(ctx, kind); err != nil {
-		lock.release()
-		return nil, err
-	}
 	return lock, nil
 }
 
-func (l *storeLock) renew(ctx context.Context, kind string) {
+func (l *storeLock) renew(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, lockRenewalInterval)
 	defer cancel()
 	start := time.Now().Round(0)
-	if l.store.Put(ctx, l.name, []byte(kind)) == nil && l.checkHeld() == nil {
+	if l.store.Put(ctx, l.name, []byte{}) == nil && l.checkHeld() == nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.renewedAt = start
@@ -112,8 +124,9 @@ func (l *storeLock) checkOtherLocks(ctx context.Context, kind string) error {
 	if ownIndex < 0 {
 		return fmt.Errorf("the store does not list the new object %s: backups need consistent listings", l.name)
 	}
+	l.acquiredAt = objects[ownIndex].ModifiedAt
 	for _, object := range objects {
-		otherKind, age := parseLockKind(object.Name), objects[ownIndex].ModifiedAt.Sub(object.ModifiedAt)
+		otherKind, age := parseLockKind(object.Name), l.acquiredAt.Sub(object.ModifiedAt)
 		switch {
 		case otherKind == "":
 		case age > lockExpiry:

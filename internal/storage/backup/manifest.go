@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"gitfleet/internal/model"
 	"gitfleet/internal/storage/objectstore"
 )
 
@@ -21,14 +22,14 @@ import (
 const (
 	manifestSignature = "GFBK"
 	minFormatVersion  = 1
-	// maxFormatVersion differs only in having a record that the commands of the earlier releases would restore incompletely.
-	maxFormatVersion = 2
+	// maxFormatVersion is always written. It rises with each release, so that no command reads records of a later one.
+	maxFormatVersion = byte(model.SupportedClusterVersion)
 )
 
 // The values of Summary.Status.
 const (
 	StatusComplete = "complete"
-	// StatusPartial is a finished backup without the repositories in Summary.Omitted.
+	// StatusPartial is a finished backup without the repositories in Summary.Omitted, or a salvage that has found damage.
 	StatusPartial = "partial"
 	// StatusDamaged is a backup whose manifest is unreadable, or of which a bundle is missing or has another size.
 	StatusDamaged = "damaged"
@@ -71,7 +72,7 @@ func (m *manifest) getSummary(id string) *Summary {
 		ID: id, Status: StatusComplete, StartedAt: time.UnixMilli(m.StartedAt).UTC(), FinishedAt: time.UnixMilli(m.FinishedAt).UTC(),
 		RepositoryCount: m.RepositoryCount, AddedBytes: m.AddedBytes, Omitted: m.Omitted, SalvagedNode: m.SalvagedNode,
 	}
-	if len(m.Omitted) > 0 {
+	if len(m.Omitted) > 0 || len(m.Damage) > 0 {
 		summary.Status = StatusPartial
 	}
 	for _, usage := range m.Bundles {
@@ -80,12 +81,16 @@ func (m *manifest) getSummary(id string) *Summary {
 	return summary
 }
 
-func writeManifest(ctx context.Context, store objectstore.Store, name string, m *manifest) error {
-	version := byte(minFormatVersion)
-	if m.needsClusterVersion5 {
-		version = maxFormatVersion
+// getSourceVersion returns the lowest cluster version that can store the data of m.
+func (m *manifest) getSourceVersion() model.ClusterVersion {
+	if m.SourceVersion == 0 {
+		return model.ClusterVersion5 // The last version of the commands that did not record it.
 	}
-	data := getCompressor().EncodeAll(encodeValue(m), append([]byte(manifestSignature), version))
+	return m.SourceVersion
+}
+
+func writeManifest(ctx context.Context, store objectstore.Store, name string, m *manifest) error {
+	data := getCompressor().EncodeAll(encodeValue(m), append([]byte(manifestSignature), maxFormatVersion))
 	checksum := sha256.Sum256(data)
 	if err := store.Put(ctx, name, append(data, checksum[:]...)); err != nil {
 		return err
@@ -178,18 +183,27 @@ func List(ctx context.Context, store objectstore.Store) ([]*Summary, error) {
 // because choosing an older one is the operator's decision.
 func openBackup(ctx context.Context, store objectstore.Store, id string) (string, *manifest, error) {
 	ids, err := listIDs(ctx, store, manifestDirectory)
-	switch {
-	case err != nil:
+	if err == nil {
+		id, err = selectBackupID(ids, id)
+	}
+	if err != nil {
 		return "", nil, err
-	case len(ids) == 0:
-		return "", nil, errors.New("the store has no finished backup")
-	case id == "":
-		id = ids[len(ids)-1]
-	case !slices.Contains(ids, id):
-		return "", nil, newUnknownBackupError(id)
 	}
 	m, err := readManifest(ctx, store, path.Join(manifestDirectory, id))
 	return id, m, err
+}
+
+// selectBackupID returns requestedID or, if that is empty, the last of ids.
+func selectBackupID(ids []string, requestedID string) (string, error) {
+	switch {
+	case len(ids) == 0:
+		return "", errors.New("the store has no finished backup")
+	case requestedID == "":
+		return ids[len(ids)-1], nil
+	case !slices.Contains(ids, requestedID):
+		return "", newUnknownBackupError(requestedID)
+	}
+	return requestedID, nil
 }
 
 func newUnknownBackupError(id string) error {

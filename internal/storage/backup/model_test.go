@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,8 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"gitfleet/api"
 	"gitfleet/client"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/spill"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
 	"gitfleet/internal/shard/shardapi"
@@ -30,6 +34,8 @@ type modelCluster struct {
 	records map[string]*model.Repository
 	layers  map[model.LayerID]*layer.Layer
 	imports map[model.RepoID]*layer.Layer
+	// version is 0 for model.SupportedClusterVersion.
+	version model.ClusterVersion
 	// beforeCall, unless it is nil, can change the cluster or fail the call.
 	beforeCall func(operation string) error
 }
@@ -79,6 +85,12 @@ func (c *modelCluster) CallBackupOperation(ctx context.Context, operation string
 	return nil, ctx.Err()
 }
 
+func (c *modelCluster) GetCluster(context.Context) (*api.Cluster, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &api.Cluster{ID: fmt.Sprintf("%p", c), ClusterVersion: int(cmp.Or(c.version, model.SupportedClusterVersion))}, nil
+}
+
 func (c *modelCluster) exportLayer(call *backupapi.ExportCall) ([]byte, error) {
 	response := &backupapi.ExportResponse{LayerID: call.LayerID, Repository: model.Repository{Name: "deleted/ancestor"}}
 	if live := c.records[call.Name]; live != nil {
@@ -121,7 +133,14 @@ func (c *modelCluster) applyStep(call *backupapi.StepCall, openFiles func() io.R
 	return err
 }
 
-var modelIndex = append([]byte("GFIX\x01\x00"), make([]byte, 64)...)
+// modelIndex has no objects.
+var modelIndex = func() []byte {
+	index, err := pack.NewIndexBuilder(object.SHA1, 0, &spill.Space{MaxDiskBytes: 1 << 20}).Finish(pack.HeaderSize, nil)
+	if err != nil {
+		panic(err)
+	}
+	return index.Encode()
+}()
 
 // newModelPack returns an inline pack for form 0, a row extent for 1, and a file for 2.
 func newModelPack(ordinal int64, seq uint64, form int) *layer.Pack {
@@ -184,6 +203,24 @@ func (c *modelCluster) addRepository(name string, id model.RepoID, own *layer.La
 
 func discardLog(string, ...any) {}
 
+// requireWholeRestore expects every repository of source, each with one layer. The packs of the model have no objects, so each ref is broken.
+func requireWholeRestore(t require.TestingT, source *modelCluster, report *RestoreReport) {
+	var expectedNames, failedNames []string
+	for name, record := range source.records {
+		for range layer.InheritRefs(nil).WithLayer(source.layers[listLayers(record)[0]]).Iterate("") {
+			expectedNames = append(expectedNames, name)
+			break
+		}
+	}
+	for _, failure := range report.Failures {
+		require.Contains(t, failure.Error, "it was restored, but cannot be cloned")
+		failedNames = append(failedNames, failure.Name)
+	}
+	require.ElementsMatch(t, expectedNames, failedNames)
+	require.EqualValues(t, len(source.records)-len(failedNames), report.RestoredCount)
+	require.Zero(t, report.PresentCount)
+}
+
 func TestRestore_reproducesAnyVersionsOfALayer(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	ctx := t.Context()
@@ -208,7 +245,7 @@ func TestRestore_reproducesAnyVersionsOfALayer(t *testing.T) {
 		require.NoError(t, err)
 		report, err := Restore(ctx, target, store, RestoreOptions{ID: summary.ID, Log: discardLog})
 		require.NoError(t, err)
-		require.Equal(t, &RestoreReport{ID: summary.ID, RestoredCount: int64(len(source.records))}, report)
+		requireWholeRestore(t, source, report)
 		for name, expected := range source.records {
 			restored := target.records[name]
 			actual := target.layers[append(restored.State.Lineage.Ancestors, restored.Origin.Restored)[0]]

@@ -57,7 +57,9 @@ type restoration struct {
 	store   objectstore.Store
 	options RestoreOptions
 	plan    restorePlan
+	marker  *restoreMarker
 	records *recordCache
+	refs    *refVerifier
 	// outcomes has an importOutcome for each finished repository id, and versions the model.LayerID that replaces each shared layer.
 	outcomes, versions scratchTable
 	// damagedVersions has the inheritedFailure of each shared layer that does not match its checksums.
@@ -93,9 +95,22 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	id, m, err := openBackup(ctx, store, options.ID)
+	target, err := getClusterStatus(ctx, cluster)
 	if err != nil {
 		return nil, err
+	}
+	marker, err := writeRestoreMarker(ctx, store, target.ID, &options)
+	if err != nil {
+		return nil, err
+	}
+	isUnfinished := marker.isContinued
+	defer func() { marker.close(isUnfinished) }()
+	id, m, err := openBackup(ctx, store, marker.backupID)
+	if err != nil {
+		return nil, err
+	}
+	if version := m.getSourceVersion(); target.ClusterVersion < int(version) {
+		return nil, fmt.Errorf("backup %s requires cluster version %d, but the cluster has version %d; finish upgrading every node", id, version, target.ClusterVersion)
 	}
 	scratch, err := openScratchDatabase()
 	if err != nil {
@@ -103,7 +118,7 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 	}
 	defer scratch.remove()
 	r := &restoration{
-		cluster: cluster, store: store, records: newRecordCache(store), options: options, report: RestoreReport{ID: id}, loggedAt: time.Now(),
+		cluster: cluster, store: store, records: newRecordCache(store), options: options, marker: marker, report: RestoreReport{ID: id}, loggedAt: time.Now(),
 		plan: restorePlan{
 			records: scratch.getTable("r"), names: scratch.getTable("n"), sharedLayers: scratch.getTable("s"),
 			ancestors: scratch.getTable("a"), layers: scratch.getTable("l"), collectedVersions: scratch.getTable("c"), layerlessParents: scratch.getTable("p"),
@@ -112,9 +127,12 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 		outcomes: scratch.getTable("o"), versions: scratch.getTable("v"), damagedVersions: scratch.getTable("d"), exportErrors: scratch.getTable("e"),
 		loggedBytes: semaphore.NewWeighted(maxLoggedBytes), fileSlots: semaphore.NewWeighted(maxConcurrentFiles),
 	}
+	r.refs = newRefVerifier(r.records, r.plan.layers)
 	if err := r.buildPlan(ctx, m); err != nil {
 		return nil, err
 	}
+	isUnfinished = true
+	options.Log("restoring backup %s", id)
 	if err := r.restoreRevocations(ctx, m.RevokedTokens); err != nil {
 		return nil, err
 	}
@@ -132,6 +150,7 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 	if err != nil {
 		return nil, fmt.Errorf("the restore stopped after %d repositories; run the command again with --backup %s to continue it: %w", r.report.RestoredCount, id, err)
 	}
+	isUnfinished = r.clusterFailureCount > 0
 	r.report.sortFailures()
 	return &r.report, nil
 }
@@ -171,7 +190,11 @@ func (r *restoration) updateReport(update func(*RestoreReport)) {
 
 func (r *restoration) recordTakenName(ctx context.Context, source, holder *model.Repository) error {
 	failure := "a repository with this name already exists: delete it, or restore under another name with --as"
-	if layerID := source.State.GetLayerID(); holder.State.GetLayerID() == layerID || holder.Origin != nil && holder.Origin.Source == layerID {
+	layerID := source.State.GetLayerID()
+	isRestored := holder.Origin != nil && holder.Origin.Source == layerID
+	if isRestored && r.isWrittenBeforeThisRestore(source, holder) {
+		failure = "an earlier restore has created it, and it has been written since: to get the backed-up state, restore under another name with --as"
+	} else if isRestored || holder.State.GetLayerID() == layerID {
 		failure = r.checkOwnPacks(ctx, holder)
 		for _, ancestor := range holder.State.Lineage.ListLayerIDs() {
 			if message, err := r.getExportError(ctx, ancestor); err != nil {
@@ -189,6 +212,13 @@ func (r *restoration) recordTakenName(ctx context.Context, source, holder *model
 		}
 	})
 	return context.Cause(ctx)
+}
+
+// isWrittenBeforeThisRestore reports whether holder, which was restored from source, has had a push, and none since the first
+// run of this restore. Its version does not tell that, because compaction changes it too.
+func (r *restoration) isWrittenBeforeThisRestore(source, holder *model.Repository) bool {
+	isWritten := holder.State.GetLayerID() != holder.Origin.Restored && holder.LastPushAt != source.LastPushAt
+	return isWritten && (!r.marker.isContinued || holder.LastPushAt < r.marker.startedAt)
 }
 
 // checkOwnPacks returns why holder does not count as present, or "".
@@ -289,9 +319,6 @@ func (r *restoration) importRepository(ctx context.Context, call *backupapi.Begi
 	var published *model.Repository
 	var copySources []model.CopySource
 	if source != nil {
-		if err := r.checkClusterVersion(ctx, source); err != nil {
-			return id, err
-		}
 		if published, err = r.translateRecord(ctx, *source, call.Name); err != nil {
 			return id, err
 		}
@@ -324,19 +351,6 @@ func (r *restoration) importRepository(ctx context.Context, call *backupapi.Begi
 		id = holder.State.ID
 	}
 	return id, err
-}
-
-// checkClusterVersion asks before the import, because a gateway of the previous release would accept any record.
-func (r *restoration) checkClusterVersion(ctx context.Context, record *model.Repository) error {
-	refusal := record.CheckVersion4Restore()
-	if refusal == nil {
-		return nil
-	}
-	_, err := callWithRetries(ctx, r.cluster, backupapi.RequireVersion5Operation, backupapi.Empty{})
-	if client.GetCode(err) == client.CodeInvalid {
-		return clusterError{refusal}
-	}
-	return err
 }
 
 // translateRecord imports the parent and the ancestors of record, and returns it with their new ids.
@@ -387,6 +401,7 @@ func (r *restoration) importLayers(ctx context.Context, begun *backupapi.BeginRe
 		versions = append(versions, model.VersionMapping{Source: source, Restored: importer.current})
 	}
 	call, isExpired := &backupapi.FinishCall{Import: id, Repository: published, CopySources: copySources}, false
+	var brokenRef string
 	if published != nil {
 		if source := published.Origin.Source; source.Seq > 0 && !slices.Contains(shared[max(len(shared)-1, 0):], source) {
 			if err := importer.importVersion(ctx, source, false); err != nil {
@@ -400,15 +415,19 @@ func (r *restoration) importLayers(ctx context.Context, begun *backupapi.BeginRe
 		if call.PinsVersionZero, err = r.plan.mayRetainCollectedObjects(record); err != nil {
 			return nil, err
 		}
+		// A damaged ancestor has not been imported, so the cluster has supplied it.
+		if brokenRef, err = r.refs.describeBrokenRef(ctx, &record.State); err != nil && !errors.Is(err, errDamaged) {
+			return nil, err
+		}
 		isExpired = published.ExpiresAt != 0 && published.ExpiresAt <= getClusterTime()
 	}
 	if isExpired {
 		published.ExpiresAt = getClusterTime() + expiredLifetime.Milliseconds()
 	}
-	_, checkErr := callWithRetries(ctx, r.cluster, backupapi.FinishOperation, call)
+	_, err = callWithRetries(ctx, r.cluster, backupapi.FinishOperation, call)
 	// The ref may have been broken before the backup, and the other refs may exist nowhere else.
-	if err = checkErr; client.GetCode(err) == client.CodeInvalid {
-		call.AllowsBrokenRefs = true
+	if client.GetCode(err) == client.CodeInvalid {
+		brokenRef, call.AllowsBrokenRefs = cmp.Or(brokenRef, err.Error()), true
 		_, err = callWithRetries(ctx, r.cluster, backupapi.FinishOperation, call)
 	}
 	if client.GetCode(err) == client.CodeInvalid {
@@ -416,8 +435,8 @@ func (r *restoration) importLayers(ctx context.Context, begun *backupapi.BeginRe
 	}
 	if err == nil && published != nil {
 		r.updateReport(func(report *RestoreReport) {
-			if checkErr != nil {
-				report.addFailure(published.Name, "it was restored, but cannot be cloned until its broken refs are deleted: "+checkErr.Error())
+			if brokenRef != "" {
+				report.addFailure(published.Name, "it was restored, but cannot be cloned until its broken refs are deleted: "+brokenRef)
 				return
 			}
 			report.RestoredCount++

@@ -77,6 +77,11 @@ func (r *restoration) buildPlan(ctx context.Context, m *manifest) error {
 			r.report.addFailure(omitted.Name, omittedPrefix+omitted.Error)
 		}
 	}
+	for _, damage := range m.Damage {
+		if name := r.options.getNewName(damage.Name); name != "" || damage.Name == "" {
+			r.report.Damage = append(r.report.Damage, Failure{Name: name, Error: damage.Error})
+		}
+	}
 	isFound := r.options.Selection == ""
 	err = m.Repositories.visitIntactEntries(ctx, r.store, sourcePrefix, r.report.addDamagedPage, func(entry tableEntry) error {
 		name := r.options.getNewName(entry.Key)

@@ -80,7 +80,7 @@ func TestRestore_splitsALargeLayerIntoBoundedSteps(t *testing.T) {
 		createBackup(t, source, store, true)
 		report, err := Restore(t.Context(), target, store, RestoreOptions{Log: discardLog})
 		require.NoError(t, err, name)
-		require.Empty(t, report.Failures, name)
+		requireWholeRestore(t, source, report)
 		require.Equal(t, describeLayer(expected), describeLayer(target.layers[target.records["team/large"].Origin.Restored]), name)
 		for _, step := range target.steps {
 			require.Less(t, len(encodeValue(step)), maxStepBytes*5/4, name)

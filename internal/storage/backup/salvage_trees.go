@@ -22,7 +22,7 @@ const (
 	treeCacheBytes      = 8 << 20
 )
 
-// findMissingEntry returns an object that a tree in layerIDs[firstChecked:] names and that none of layerIDs has, or zero.
+// findMissingEntry returns an object that a pack in layerIDs[firstChecked:] names and that none of layerIDs has, or zero.
 // layerIDs is oldest first. Otherwise, it calls visitDangling with each pointer in those layers whose LFS object is in none.
 func (v *refVerifier) findMissingEntry(ctx context.Context, state *model.RepoState, layerIDs []model.LayerID, firstChecked int,
 	visitDangling func(lfs.Pointer)) (missing object.ID, _ error) {
@@ -47,8 +47,8 @@ func (v *refVerifier) findMissingEntry(ctx context.Context, state *model.RepoSta
 	}
 	store := odb.NewStore(state.Format, odb.NewCache(treeCacheBytes, ""), packs)
 	defer runtime.KeepAlive(store) // See mapIndex.
-	// With LFSUnset, neither the repository nor an ancestor has ever stored an object.
-	if missing, err := store.FindMissingLink(firstPack); err != nil || !missing.IsZero() || state.LFSMode == model.LFSUnset {
+	usesLFS := state.LFSMode != model.LFSUnset || lfsstore.HasEntries(packs)
+	if missing, err := store.FindMissingLink(firstPack); err != nil || !missing.IsZero() || !usesLFS {
 		return missing, err
 	}
 	return missing, lfsstore.VisitPointers(ctx, store, lfsstore.IteratePacks(store, firstPack, len(packs)), func(_ odb.Location, pointer lfs.Pointer) error {

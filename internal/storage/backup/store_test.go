@@ -241,7 +241,7 @@ func TestManifest_ofUnknownContentProtectsEveryBundle(t *testing.T) {
 	checksum := sha256.Sum256(content[:len(content)-sha256.Size])
 	copy(content[len(content)-sha256.Size:], checksum[:])
 	_, err = Delete(t.Context(), store, DeleteOptions{KeptCount: 1})
-	require.ErrorContains(t, err, "has format version 3")
+	require.ErrorContains(t, err, fmt.Sprint("has format version ", maxFormatVersion+1))
 	require.Len(t, store.contents, 3)
 }
 
@@ -265,4 +265,49 @@ func TestLock_excludesTheOtherKindUntilItsHolderHasStopped(t *testing.T) {
 		time.Sleep(lockExpiry)
 		require.ErrorIs(t, held.checkHeld(), errLockLost)
 	})
+}
+
+func TestCreate_omitsNothingAfterAnOutageThatEndsAtAnyCall(t *testing.T) {
+	for outageCalls := 1; outageCalls <= 2*maxAttempts; outageCalls++ {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, remainingCalls := newFilledCluster(1), outageCalls
+			cluster.beforeCall = func(operation string) error {
+				hasStarted := remainingCalls < outageCalls || operation == backupapi.ExportOperation
+				if !hasStarted || remainingCalls == 0 {
+					return nil
+				}
+				remainingCalls--
+				return &client.Error{Retryable: true, Message: "the shard has no leader"}
+			}
+			summary, err := Create(t.Context(), cluster, newMemoryStore(), CreateOptions{Log: discardLog})
+			if err != nil {
+				require.ErrorContains(t, err, "the backup is not finished")
+			} else {
+				require.Empty(t, summary.Omitted, "the outage lasted %d calls", outageCalls)
+			}
+		})
+	}
+}
+
+// fullStore refuses every object that needs a block. It applies a request to create a lock before it reports putErr.
+type fullStore struct {
+	*memoryStore
+	putErr error
+}
+
+func (s fullStore) Put(ctx context.Context, name string, data []byte) error {
+	if len(data) > 0 {
+		return errStoreFailed
+	}
+	return errors.Join(s.memoryStore.Put(ctx, name, data), s.putErr)
+}
+
+func TestDelete_needsNoSpaceAndLeavesNoLockAfterACancellation(t *testing.T) {
+	store := newMemoryStore()
+	id := createBackup(t, newFilledCluster(1), store, false).ID
+	_, err := Delete(t.Context(), fullStore{store, context.Canceled}, DeleteOptions{ID: id})
+	require.ErrorIs(t, err, context.Canceled)
+	_, err = Delete(t.Context(), fullStore{memoryStore: store}, DeleteOptions{ID: id})
+	require.NoError(t, err)
+	require.Empty(t, store.contents)
 }

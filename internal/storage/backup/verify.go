@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +24,8 @@ const (
 type FailureList struct {
 	FailedCount int64     `json:"failed_count"`
 	Failures    []Failure `json:"failures,omitempty"`
+	// Damage is what a salvage has guessed or could not read. Those repositories can be restored. An empty Name stands for any.
+	Damage []Failure `json:"damage,omitempty"`
 }
 
 func (l *FailureList) addFailure(name, message string) {
@@ -89,7 +90,7 @@ func (v *verifier) verifyBackup(ctx context.Context, id string, checksRefs bool)
 	if err != nil {
 		return nil, err
 	}
-	result := &Verification{ID: id}
+	result := &Verification{ID: id, FailureList: FailureList{Damage: m.Damage}}
 	for _, omitted := range m.Omitted {
 		result.addFailure(omitted.Name, omittedPrefix+omitted.Error)
 	}
@@ -103,13 +104,13 @@ func (v *verifier) verifyBackup(ctx context.Context, id string, checksRefs bool)
 		if !checksRefs {
 			return "", nil
 		}
-		switch broken, err := refs.listBrokenRefs(ctx, &repository.State); {
+		switch brokenRef, err := refs.describeBrokenRef(ctx, &repository.State); {
 		case errors.Is(err, errDamaged):
 			return err.Error(), nil
-		case err != nil || len(broken) == 0:
+		case brokenRef == "":
 			return "", err
 		default:
-			return fmt.Sprintf("it can be restored, but cannot be cloned until its broken refs are deleted: %s names the missing object %s", broken[0].Name, broken[0].ID), nil
+			return "it can be restored, but cannot be cloned until its broken refs are deleted: " + brokenRef, nil
 		}
 	})
 }
@@ -118,6 +119,10 @@ func (v *verifier) verifyBackup(ctx context.Context, id string, checksRefs bool)
 func (v *verifier) verifyRepositories(ctx context.Context, repositories table, result *Verification, findFailure func(context.Context, *model.Repository) (string, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentVerifications)
+	hasDamage := map[string]bool{}
+	for _, damage := range result.Damage {
+		hasDamage[damage.Name] = true
+	}
 	var mutex sync.Mutex
 	addDamagedPage := func(page pageLocation, damage error) {
 		mutex.Lock()
@@ -133,10 +138,10 @@ func (v *verifier) verifyRepositories(ctx context.Context, repositories table, r
 			failure, err := findFailure(ctx, repository)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if failure == "" {
-				result.IntactCount++
-			} else {
+			if failure != "" {
 				result.addFailure(repository.Name, failure)
+			} else if !hasDamage[repository.Name] {
+				result.IntactCount++
 			}
 			return err
 		})

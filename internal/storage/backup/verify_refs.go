@@ -9,6 +9,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/spill"
 	"gitfleet/internal/model"
@@ -18,7 +19,10 @@ import (
 // maxMappedIndexes bounds the index extents that a refVerifier keeps in temporary files for further forks.
 const maxMappedIndexes = 128
 
-// refVerifier makes the check of actorapi.VerifyRefs without a cluster. It is safe for concurrent use.
+// maxRememberedLineages bounds refVerifier.brokenRefs.
+const maxRememberedLineages = 4096
+
+// refVerifier is the check that a salvage, a verification and a restore share. It is safe for concurrent use.
 type refVerifier struct {
 	records *recordCache
 	// layers is a copy of manifest.Layers.
@@ -27,35 +31,96 @@ type refVerifier struct {
 	indexes    *lru.Cache[block, *pack.Index]
 	indexLocks keyedMutex
 	space      *spill.Space
+	// brokenRefs has results of listBrokenRefs, by makeLineageKey.
+	brokenRefs   *lru.Cache[string, []model.Ref]
+	lineageLocks keyedMutex
 
 	inlineIndexes inlineIndexCache
 }
 
 func newRefVerifier(records *recordCache, layers scratchTable) *refVerifier {
 	indexes, _ := lru.New[block, *pack.Index](maxMappedIndexes) // Fails only for a size below 1.
-	return &refVerifier{records: records, layers: layers, indexes: indexes, space: &spill.Space{MaxDiskBytes: math.MaxInt64}}
+	brokenRefs, _ := lru.New[string, []model.Ref](maxRememberedLineages)
+	return &refVerifier{brokenRefs: brokenRefs, records: records, layers: layers, indexes: indexes, space: &spill.Space{MaxDiskBytes: math.MaxInt64}}
 }
 
-// listBrokenRefs returns the refs of the own layer of state whose objects are neither in that layer nor in an ancestor.
-func (v *refVerifier) listBrokenRefs(ctx context.Context, state *model.RepoState) (refs []model.Ref, _ error) {
+// describeBrokenRef names an own or inherited ref of state whose object or peeled object is in none of its layers, or returns "".
+func (v *refVerifier) describeBrokenRef(ctx context.Context, state *model.RepoState) (string, error) {
+	broken, err := v.listBrokenRefs(ctx, listReadableLayers(state), state.Lineage.RestrictedCount)
+	if len(broken) == 0 || err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%s names the missing object %s", broken[0].Name, broken[0].ID), nil
+}
+
+// listReadableLayers returns the layers whose objects state serves, oldest first.
+func listReadableLayers(state *model.RepoState) []model.LayerID {
 	if state.Seq == 0 {
+		return state.Lineage.Ancestors
+	}
+	return append(slices.Clip(state.Lineage.Ancestors), state.GetLayerID())
+}
+
+func makeLineageKey(layerIDs []model.LayerID, variant any) string {
+	key := fmt.Sprint(variant, " ")
+	for _, layerID := range layerIDs {
+		key += makeLayerKey(layerID)
+	}
+	return key
+}
+
+// listBrokenRefs returns an entry for each missing object that the refs of a lineage name. The first
+// restrictedCount of layerIDs contribute no refs. The caller must not change the result.
+func (v *refVerifier) listBrokenRefs(ctx context.Context, layerIDs []model.LayerID, restrictedCount int) ([]model.Ref, error) {
+	if len(layerIDs) <= restrictedCount {
 		return nil, nil
 	}
-	record, err := v.readRecord(ctx, state.GetLayerID())
+	// Forks share their ancestors, which are checked once.
+	key, newest := makeLineageKey(layerIDs, restrictedCount), layerIDs[len(layerIDs)-1]
+	defer v.lineageLocks.lock(key)()
+	if broken, found := v.brokenRefs.Get(key); found {
+		return broken, nil
+	}
+	inherited, err := v.listBrokenRefs(ctx, layerIDs[:len(layerIDs)-1], restrictedCount)
 	if err != nil {
 		return nil, err
 	}
+	record, err := v.readRecord(ctx, newest)
+	if err != nil {
+		return nil, err
+	}
+	var refs []model.Ref
+	isOverridden := map[string]bool{}
 	err = visitBlocks(ctx, v.records.source, record.RefParts, func(content []byte) error {
 		var part layer.Contents
 		err := layer.Decode(content, &part)
 		for _, entry := range part.Refs {
-			if !entry.Ref.ID.IsZero() {
-				refs = append(refs, entry.Ref)
+			if len(inherited) > 0 {
+				isOverridden[entry.Ref.Name] = true
+			}
+			for _, id := range []object.ID{entry.Ref.ID, entry.Ref.Peeled} {
+				if !id.IsZero() {
+					refs = append(refs, model.Ref{Name: entry.Ref.Name, ID: id})
+				}
 			}
 		}
 		return err
 	})
-	for _, layerID := range slices.Backward(append(slices.Clip(state.Lineage.Ancestors), state.GetLayerID())) {
+	if err != nil {
+		return nil, err
+	}
+	refs = append(refs, slices.DeleteFunc(slices.Clone(inherited), func(ref model.Ref) bool { return isOverridden[ref.Name] })...)
+	if refs, err = v.selectUnresolvedRefs(ctx, refs, layerIDs); err != nil {
+		return nil, err
+	}
+	refs = append([]model.Ref(nil), refs...) // The cache must not keep the array of all refs.
+	v.brokenRefs.Add(key, refs)
+	return refs, nil
+}
+
+// selectUnresolvedRefs returns those of refs whose objects are in none of layerIDs.
+func (v *refVerifier) selectUnresolvedRefs(ctx context.Context, refs []model.Ref, layerIDs []model.LayerID) (_ []model.Ref, err error) {
+	for _, layerID := range slices.Backward(layerIDs) {
 		if len(refs) > 0 && err == nil {
 			refs, err = v.deleteResolvedRefs(ctx, refs, layerID)
 		}

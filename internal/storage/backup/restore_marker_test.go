@@ -1,0 +1,140 @@
+package backup
+
+import (
+	"context"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/backupapi"
+)
+
+// interruptRestore cancels a restore of the newest backup after its second repository.
+func interruptRestore(t *testing.T, target *modelCluster, store *memoryStore) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	target.beforeCall = func(string) error {
+		if len(target.records) == 2 {
+			cancel()
+		}
+		return ctx.Err()
+	}
+	_, err := Restore(ctx, target, store, RestoreOptions{Log: discardLog})
+	require.ErrorIs(t, err, context.Canceled)
+	target.beforeCall = nil
+}
+
+func TestRestore_continuesItsBackupAfterANewerOne(t *testing.T) {
+	target, store := newModelCluster(), newMemoryStore()
+	original := createBackup(t, newFilledCluster(5), store, false)
+	interruptRestore(t, target, store)
+	newer := createBackup(t, newFilledCluster(1), store, true)
+	deletion, err := Delete(t.Context(), store, DeleteOptions{KeptCount: 1})
+	require.NoError(t, err)
+	require.Empty(t, deletion.Deleted)
+
+	report, err := Restore(t.Context(), newModelCluster(), store, RestoreOptions{Log: discardLog})
+	require.NoError(t, err)
+	require.Equal(t, newer.ID, report.ID, "another cluster has no restore to continue")
+	report, err = Restore(t.Context(), target, store, RestoreOptions{Log: discardLog})
+	require.NoError(t, err)
+	require.Equal(t, original.ID, report.ID)
+	require.Len(t, target.records, 5)
+
+	deletion, err = Delete(t.Context(), store, DeleteOptions{KeptCount: 1})
+	require.NoError(t, err)
+	require.Equal(t, []string{original.ID}, deletion.Deleted)
+}
+
+func TestDelete_removesTheBackupOfAnAbandonedRestore(t *testing.T) {
+	for _, isNamed := range []bool{false, true} {
+		store := newMemoryStore()
+		original := createBackup(t, newFilledCluster(5), store, false)
+		interruptRestore(t, newModelCluster(), store)
+		createBackup(t, newFilledCluster(1), store, true)
+		options, age := DeleteOptions{KeptCount: 1}, markerLifetime
+		if isNamed {
+			options, age = DeleteOptions{ID: original.ID}, lockExpiry
+			_, err := Delete(t.Context(), store, options)
+			require.ErrorContains(t, err, "is reading backup")
+		}
+		for name, modifiedAt := range store.modifiedAt {
+			store.modifiedAt[name] = modifiedAt.Add(-age - time.Second)
+		}
+		deletion, err := Delete(t.Context(), store, options)
+		require.NoError(t, err)
+		require.Equal(t, []string{original.ID}, deletion.Deleted)
+		require.Len(t, store.contents, 2, "expected a manifest and its bundle")
+	}
+}
+
+// observedStore calls beforeDelete before each deletion of a manifest.
+type observedStore struct {
+	*memoryStore
+	beforeDelete func()
+}
+
+func (s observedStore) Delete(ctx context.Context, name string) error {
+	if path.Dir(name) == manifestDirectory {
+		s.beforeDelete()
+	}
+	return s.memoryStore.Delete(ctx, name)
+}
+
+func TestDelete_keepsTheBackupOfARestoreThatStartsMeanwhile(t *testing.T) {
+	target, store := newModelCluster(), newMemoryStore()
+	original := createBackup(t, newFilledCluster(1), store, false)
+	createBackup(t, newFilledCluster(1), store, true)
+	isImporting, isDeleted, result := make(chan struct{}), make(chan struct{}), make(chan error)
+	target.beforeCall = func(operation string) error {
+		if operation == backupapi.BeginOperation {
+			close(isImporting)
+			<-isDeleted
+		}
+		return nil
+	}
+	deletion, err := Delete(t.Context(), observedStore{store, func() {
+		go func() {
+			_, err := Restore(t.Context(), target, store, RestoreOptions{ID: original.ID, Log: discardLog})
+			result <- err
+		}()
+		<-isImporting
+	}}, DeleteOptions{KeptCount: 1})
+	close(isDeleted)
+	require.NoError(t, err)
+	require.NoError(t, <-result)
+	require.Empty(t, deletion.Deleted)
+	require.Len(t, target.records, 1)
+	require.Len(t, requireListedBackupsIntact(t, store), 2)
+}
+
+func TestRestore_readsAStoreThatIsNotWritable(t *testing.T) {
+	store := newMemoryStore()
+	createBackup(t, newFilledCluster(2), store, false)
+	store.failAfter(0)
+	report, err := Restore(t.Context(), newModelCluster(), store, RestoreOptions{Log: discardLog})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, report.RestoredCount)
+}
+
+func TestRestore_needsTheClusterVersionAtTheEndOfTheBackup(t *testing.T) {
+	for _, hasRisen := range []bool{false, true} {
+		source, target, store := newFilledCluster(1), newModelCluster(), newMemoryStore()
+		source.version, target.version = model.MinClusterVersion, model.MinClusterVersion
+		source.beforeCall = func(operation string) error {
+			if hasRisen && operation == backupapi.ExportOperation {
+				source.version = model.SupportedClusterVersion
+			}
+			return nil
+		}
+		id := createBackup(t, source, store, false).ID
+		require.EqualValues(t, model.SupportedClusterVersion, store.contents[path.Join(manifestDirectory, id)][len(manifestSignature)])
+		_, err := Restore(t.Context(), target, store, RestoreOptions{Log: discardLog})
+		require.Equal(t, hasRisen, err != nil, "%v", err)
+		require.Equal(t, hasRisen, len(target.records) == 0)
+		require.Len(t, store.contents, 2, "expected a manifest and its bundle")
+	}
+}
