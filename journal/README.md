@@ -196,6 +196,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 
 ## Bugs
 
+- [Abandoned requests paid for long calls that the limiter had not granted](bugs/abandoned-calls-bypass-limiter.md)
 - [Abandoned content reads held the exclusive workers](bugs/abandoned-content-reads.md)
 - [Abandoned archives were still built, long after their token was revoked](bugs/abandoned-derived-builds.md)
 - [A merge or revert refused an admitted object](bugs/admitted-object-refused.md)

@@ -14,6 +14,8 @@ import (
 type account struct {
 	// balance is negative for a deficit. reserved is the part of that for which requests wait in the bucket.
 	balance, reserved time.Duration
+	// longCallDebt is the cost of a repository's long calls that its credit did not cover. It delays no cheap request.
+	longCallDebt time.Duration
 	// withinShareAt is when the repository's cheap requests so far, or the credit that the family has spent, fit in their share.
 	withinShareAt time.Duration
 	// busyUntil is withinShareAt for maxRepositoryShare of one CPU.
@@ -55,11 +57,14 @@ func (a *account) reserveDeficit(limit time.Duration) time.Duration {
 	return amount
 }
 
-// endReservation also clears the deficit of a request that was refused or canceled, whose own work is not done.
-func (a *account) endReservation(amount time.Duration) {
+// endReservation covers amount, except for up to unpaid.
+func (a *account) endReservation(amount, unpaid time.Duration) {
 	a.reserved -= amount
-	a.addBalance(amount)
+	a.addBalance(max(amount-unpaid, 0))
 }
+
+// getLongCallCredit returns the credit of a repository that its earlier long calls have not used.
+func (a *account) getLongCallCredit() time.Duration { return a.balance - a.longCallDebt }
 
 // accountTable forgets an account after one to two times maxWait without use.
 type accountTable struct {
@@ -104,7 +109,7 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 	withinShareAt := max(repository.withinShareAt, now) + scaleDuration(cost, 1/l.getShare(key))
 	switch {
 	case min(repository.getDeficit(), family.getDeficit()) > quantum:
-		return l.waitForDeficit(ctx, key, getOwnFlowKey(key), repository.getDeficit(), now)
+		return l.waitForDeficit(ctx, key, getOwnFlowKey(key), repository.getDeficit(), 0, now)
 	case l.detectLoadSpike(key, family, now):
 		family.elasticAt = now
 		// Every second request waits for both. In one queue, all advertisements would otherwise precede all
@@ -198,7 +203,7 @@ func (l *Limiter) admitElasticRequest(ctx context.Context, key scheduler.Key, co
 	if repository.balance >= 0 {
 		return nil
 	}
-	return l.waitForDeficit(ctx, key, key, maxBalance, now)
+	return l.waitForDeficit(ctx, key, key, maxBalance, cost, now)
 }
 
 // getOwnFlowKey keeps the cheap requests of a repository from waiting behind the heavy work of its family.
@@ -217,11 +222,25 @@ func (l *Limiter) AdmitLongCall(ctx context.Context, key scheduler.Key) error {
 	repository, family := l.accounts.getAccounts(key)
 	l.pushes.removeRepository(repository)
 	family.addBalance(-longCallCost)
-	if repository.balance >= longCallCost {
-		repository.addBalance(-longCallCost)
+	if repository.getLongCallCredit() >= longCallCost {
+		repository.balance, repository.longCallDebt = repository.getLongCallCredit()-longCallCost, 0
 		return nil
 	}
-	return l.waitForDeficit(ctx, key, key, maxBalance, now)
+	err := l.waitForDeficit(ctx, key, key, maxBalance, longCallCost, now)
+	if err == nil {
+		repository.longCallDebt = 0 // The family has covered it.
+	}
+	return err
+}
+
+// WithdrawRequestCredit takes back the credit of a request that has turned out to need a long call. It precedes
+// every wait for that call. Otherwise the requests that are abandoned while they wait would pay for the others.
+func (l *Limiter) WithdrawRequestCredit(key scheduler.Key) {
+	l.lockAndAdvance()
+	defer l.mutex.Unlock()
+	repository, family := l.accounts.getAccounts(key)
+	repository.addBalance(-min(quantum, max(repository.balance, 0)))
+	family.addBalance(-quantum)
 }
 
 // ChargeLongCall follows a call that AdmitLongCall has admitted. It delays the next costly work of the
@@ -230,8 +249,10 @@ func (l *Limiter) ChargeLongCall(key scheduler.Key, cost time.Duration) {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
-	repository.addBalance(-min(cost, max(repository.balance, 0)))
-	l.chargeFamily(family, cost, now)
+	paid := min(cost, max(repository.balance, 0))
+	repository.addBalance(-paid)
+	unpaid := cost - paid - l.chargeFamily(family, cost, now)
+	repository.longCallDebt = min(repository.longCallDebt+max(unpaid, 0), maxBalance-longCallCost)
 }
 
 // TryAdmitCostlyCall reports whether a running call that cannot wait may become costly. Repeating it
@@ -240,7 +261,7 @@ func (l *Limiter) TryAdmitCostlyCall(key scheduler.Key) bool {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
-	if max(family.balance+family.getRecentCredit(now), repository.balance) >= longCallCost {
+	if max(family.balance+family.getRecentCredit(now), repository.getLongCallCredit()) >= longCallCost {
 		family.addBalance(-quantum)
 		return true
 	}
@@ -248,17 +269,19 @@ func (l *Limiter) TryAdmitCostlyCall(key scheduler.Key) bool {
 }
 
 // waitForDeficit waits in the flow of flowKey until the bucket, or the credit that the family of key
-// earns meanwhile, has covered up to limit of the family's deficit.
-func (l *Limiter) waitForDeficit(ctx context.Context, key, flowKey scheduler.Key, limit, now time.Duration) error {
+// earns meanwhile, has covered up to limit of the family's deficit. After a failure the deficit
+// remains, except for ownCost, which the caller has charged for work that it will not do.
+func (l *Limiter) waitForDeficit(ctx context.Context, key, flowKey scheduler.Key, limit, ownCost, now time.Duration) error {
 	repository, family := l.accounts.getAccounts(key)
 	if family.getDeficit() == 0 {
 		return nil
 	}
 	family.elasticAt = now
-	familyDeficit := family.reserveDeficit(limit)
-	defer family.endReservation(familyDeficit)
-	defer repository.endReservation(repository.reserveDeficit(limit))
-	return l.cpu.waitInGroup(ctx, flowKey, &family.waiters, familyDeficit, now)
+	familyDeficit, repositoryDeficit := family.reserveDeficit(limit), repository.reserveDeficit(limit)
+	remaining, err := l.cpu.waitForCost(ctx, flowKey, &family.waiters, familyDeficit, now)
+	family.endReservation(familyDeficit, max(remaining-ownCost, 0))
+	repository.endReservation(repositoryDeficit, max(remaining-ownCost, 0))
+	return err
 }
 
 // ChargeWork charges work that has been done. It does not wait, but later requests of key may.

@@ -133,13 +133,19 @@ func (b *bucket) serveGroup(group *waiterGroup, tokens time.Duration) time.Durat
 
 // waitInGroup is waitForTokens for a member of group, which may be nil.
 func (b *bucket) waitInGroup(ctx context.Context, key scheduler.Key, group *waiterGroup, cost, now time.Duration) error {
+	_, err := b.waitForCost(ctx, key, group, cost, now)
+	return err
+}
+
+// waitForCost is waitInGroup, and returns the part of cost that a failed wait has not received.
+func (b *bucket) waitForCost(ctx context.Context, key scheduler.Key, group *waiterGroup, cost, now time.Duration) (remaining time.Duration, err error) {
 	cost -= b.takeSpareTokens(cost, now)
 	if cost == 0 && len(b.waiters) == 0 {
-		return nil
+		return 0, nil
 	}
 	if b.estimatePrecedingCost(key, cost).Seconds() > b.rate*maxWait.Seconds() {
 		b.metrics.refusals.Inc()
-		return ErrOverloaded
+		return cost, ErrOverloaded
 	}
 	defer timeline.RecordStage(ctx, "limiter", time.Now())
 	added := b.addWaiter(key, cost)
@@ -155,11 +161,11 @@ func (b *bucket) waitInGroup(ctx context.Context, key scheduler.Key, group *wait
 	}
 	b.metrics.waitSeconds.Add((b.limiter.lockAndAdvance() - now).Seconds())
 	if added.heapIndex < 0 {
-		return nil
+		return 0, nil
 	}
 	b.removeWaiter(added)
 	b.metrics.refusals.Inc()
-	return ErrOverloaded
+	return added.remaining, ErrOverloaded
 }
 
 // estimatePrecedingCost returns the cost that the namespace of key receives before a new waiter, if all its flows stay busy.

@@ -20,6 +20,8 @@ const (
 	trimDelay = time.Second
 	// A reserved worker stops after reservationTimeout without a call.
 	reservationTimeout = time.Minute
+	// workerStartCost is the CPU time of replacing the worker of an abandoned call.
+	workerStartCost = 20 * time.Millisecond
 )
 
 // exclusiveWorkers lends processes to one call at a time. A worker keeps the actors of its last
@@ -65,12 +67,15 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 		waitCtx, cancel = context.WithTimeout(ctx, maxBatchWait)
 		defer cancel()
 	}
+	// Other repositories wait for the calls on databases, and small pushes for maintenance.
+	isElastic := chosen.usesActor && !chosen.isMaintenance
+	if isElastic {
+		limiter.Get().WithdrawRequestCredit(chosen.key)
+	}
 	permit, err := acquirePermit(waitCtx, chosen.queue, request)
 	if err != nil {
 		return lease{}, err
 	}
-	// Other repositories wait for the calls on databases, and small pushes for maintenance.
-	isElastic := chosen.usesActor && !chosen.isMaintenance
 	chargeCall := limiter.Get().ChargeWork
 	if isElastic {
 		chargeCall = limiter.Get().ChargeLongCall
@@ -95,7 +100,11 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	}
 	acquired.process, acquired.release = acquiredProcess, func(isFinished bool) {
 		endPriority()
-		chargeCall(chosen.key, threads.ReadCPUTime(acquiredProcess.getPID())-initialCPUTime)
+		cost := threads.ReadCPUTime(acquiredProcess.getPID()) - initialCPUTime
+		if !isFinished {
+			cost = max(cost, 0) + workerStartCost // A worker that has exited has no CPU time.
+		}
+		chargeCall(chosen.key, cost)
 		// An abandoned call would share the memory with the next one.
 		if !isFinished || acquiredProcess.hasLowPriority.Load() && !hasBacklog(chosen.queue) && !limiter.Get().HasInteractiveWork() && !chosen.affinity.isMoved {
 			acquiredProcess.stop()
