@@ -59,3 +59,26 @@ func TestUpgrade_logsThePendingAuditRecordsOfTheReleaseAndThenStoresRecords(t *t
 	require.Regexp(t, `msg=audit node=n0 method=POST path=/v1/repos outcome=unknown .*team/pending.* saved_at=`, string(log))
 	require.Equal(t, 1, strings.Count(string(log), "msg=audit node=n0 method=POST path=/v1/repos outcome=unknown"))
 }
+
+// Only a read of the records of several shards stores a reservation, so runScenarios cannot check it.
+func TestUpgrade_storesAPublishedAuditReservationOnlyFromVersion6(t *testing.T) {
+	t.Parallel()
+	const reservationFormat = "table T"
+	d := startRelease(t, testcluster.PreviousRelease, testcluster.Options{ShardCount: 2})
+	d.restartWithExecutable(testcluster.GetExecutable(t), d.listOtherNodes(d.cluster.Nodes[2])...)
+	upgraded := d.cluster.Nodes[0]
+	upgraded.CreateRepository("team/mixed")
+	for _, node := range d.cluster.Nodes {
+		require.Len(t, node.ListAuditRecords("team"), 1)
+	}
+	killAfterCheckpoint(d)
+	require.Contains(t, listStoredFormats(t, d.cluster), "table R")
+	require.NotContains(t, listStoredFormats(t, d.cluster), reservationFormat)
+
+	// After the rise, the earlier reservation would cover reads for a while. So a new cluster shows the format.
+	d = newDataSet(t, testcluster.Start(t, testcluster.Options{ShardCount: 2, NodeFlags: []string{smallLogFlag}}))
+	d.node.CreateRepository("team/app")
+	require.Len(t, d.node.ListAuditRecords("team"), 1)
+	killAfterCheckpoint(d)
+	require.Contains(t, listStoredFormats(t, d.cluster), reservationFormat)
+}

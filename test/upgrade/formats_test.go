@@ -35,7 +35,7 @@ var version5Formats = []string{
 }
 
 // version6Formats must not be stored before the rise.
-var version6Formats = []string{}
+var version6Formats = []string{"table T"}
 
 // expectedFormats lists what the data set of each release must contain.
 var expectedFormats = map[string][]string{
@@ -118,7 +118,7 @@ func (s formatSet) addCatalog(rows catalog.Store) {
 	for _, row := range rows.Scan("i", "i") {
 		s.addIdempotencyRecord(row)
 	}
-	for _, table := range []string{"A", "D", "L", "P", "R", "S", "U", "W", "d", "j", "m", "y", "z"} {
+	for _, table := range []string{"A", "D", "L", "P", "R", "S", "T", "U", "W", "d", "j", "m", "y", "z"} {
 		s.addIf(len(maps.Collect(rows.Scan(table, table))) > 0, "table "+table)
 	}
 	stored := catalog.New(rows, 0, nil)

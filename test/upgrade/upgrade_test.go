@@ -102,6 +102,9 @@ func writeDataSet(t *testing.T, release string) *dataSet {
 			writeScenario(d, "version3-logged")
 		}
 	}
+	if d.version >= model.ClusterVersion5 {
+		writeVersion5Formats(d, "version5-logged")
+	}
 	d.pushCommit(journaled, smallPushBytes)
 	return d
 }
