@@ -23,7 +23,7 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-var batchTaskCount = flag.Int("batch-tasks", 4, "number of tasks in TestBatchExample")
+var batchTaskCount = flag.Int("batch-tasks", 6, "number of tasks in TestBatchExample")
 
 // This test follows docs/evaluations.md.
 func TestBatchExample(t *testing.T) {

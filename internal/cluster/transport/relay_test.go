@@ -284,7 +284,7 @@ func TestDoHTTP_endsTheHandlerOfAStalledResponse(t *testing.T) {
 	_, err := io.Copy(io.Discard, body)
 	require.Error(t, err)
 	require.NoError(t, body.Close())
-	require.Eventually(t, hasHandlerReturned, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, hasHandlerReturned, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestDoHTTP_endsTheHandlerOfAResponseThatIsClosedBeforeItsStallIsDetected(t *testing.T) {
