@@ -413,9 +413,11 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A paused placement leader accepted a retired admin token](bugs/paused-leader-accepts-retired-token.md)
 - [A returning node's placement update crashed the survivor at every start](bugs/placement-update-of-dropped-history.md)
 - [The proxy returned one blob under another's ETag](bugs/proxy-continues-another-blob.md)
+- [The proxy failed requests on a healthy cluster](bugs/proxy-failed-on-healthy-cluster.md)
 - [A push after a long pre-push hook got 504 from the proxy](bugs/proxy-long-pre-push-hook.md)
 - [A proxy that had missed a forced recovery acknowledged pushes on banned nodes](bugs/proxy-missed-recovery.md)
 - [Two concurrent forced removals made the proxy fail requests for good](bugs/proxy-pin-alternated.md)
+- [The proxy refused a push whose token expired during its upload](bugs/proxy-push-at-token-expiry.md)
 - [Clones that waited for the proxy's transfer slots failed, and delayed pushes](bugs/proxy-queued-clones.md)
 - [Stalled feeds took the proxy beyond 128 MB](bugs/proxy-stalled-feeds.md)
 - [A prune across a failover reported no removed objects](bugs/prune-count-after-failover.md)

@@ -1,11 +1,16 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
 
+	"gitfleet/api"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/gateway/httpserver"
+	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/model"
 	"gitfleet/internal/proxy/tunnel"
 	"gitfleet/internal/support/connlimit"
@@ -38,7 +43,36 @@ func (s *Server) serveTunnel(writer http.ResponseWriter, request *http.Request) 
 type tunnelNode struct{ *Server }
 
 func (n tunnelNode) ServeTunneled(exchange *tunnel.Exchange, request *http.Request) {
+	if head := exchange.Head; len(head.PushTicket) > 0 && isPushOrUpload(request) {
+		request = request.WithContext(auth.WithPushTicket(request.Context(), head.PushTicket, head.Target))
+	}
 	n.ServeHTTP(exchange, request)
+}
+
+// isPushOrUpload selects the requests that have model.PushGracePeriod.
+func isPushOrUpload(request *http.Request) bool {
+	if operation, _, isGit := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery); isGit {
+		return operation == smarthttp.Push
+	}
+	_, _, isLFS := api.MatchLFSPath(request.URL.Path)
+	return isLFS && request.Method == http.MethodPut
+}
+
+func (n tunnelNode) IssuePushTicket(ctx context.Context, head *tunnel.RequestHead) ([]byte, error) {
+	header := http.Header{}
+	for _, field := range head.Fields {
+		header.Add(field.Name, field.Value)
+	}
+	authorization := header.Get("Authorization")
+	if head.Method == http.MethodPut {
+		authorization = cmp.Or(header.Get(lfsAuthorizationHeader), authorization)
+	}
+	token, _ := auth.ParseAuthorization(authorization)
+	ticket, err := n.authority.IssuePushTicket(ctx, token, head.Target)
+	if status.GetCode(err) == status.Unauthenticated {
+		return nil, nil
+	}
+	return ticket, err
 }
 
 func (n tunnelNode) GetStatus() *tunnel.NodeStatus {

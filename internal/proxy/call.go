@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -49,8 +50,10 @@ type call struct {
 	// isRepeatable is set if an interrupted transmission can be followed by another.
 	isRepeatable bool
 	// attempt is the only attempt of a Git push that may be applied, or nil.
-	attempt         *model.Attempt
-	hasTransferSlot bool
+	attempt                        *model.Attempt
+	hasMediumSlot, hasTransferSlot bool
+	// pushTicket is set by startTicketRequest.
+	pushTicket atomic.Pointer[[]byte]
 
 	// link is that of the last transmission, and avoided that of the last failure of a node.
 	link, avoided     *link

@@ -32,7 +32,10 @@ func startProxy(t *testing.T, node tunneltest.Node) string {
 }
 
 func startInspectableProxy(t *testing.T, node tunneltest.Node) (_ *proxy, url string) {
-	p, err := newProxy(t.Context(), Config{URLs: []string{node.Start(t).String()}, StateDirectory: t.TempDir(), MaxSpoolBytes: 1 << 30, RetryTimeout: time.Minute})
+	p, err := newProxy(t.Context(), Config{
+		URLs: []string{node.Start(t).String()}, StateDirectory: t.TempDir(), MaxSpoolBytes: 1 << 30, RetryTimeout: time.Minute,
+		CacheDirectory: t.TempDir(), CacheBytes: 1 << 20,
+	})
 	require.NoError(t, err)
 	t.Cleanup(p.pool.stop)
 	listener, err := httpserver.Listen("127.0.0.1:0")
@@ -144,7 +147,7 @@ func TestForwardWrite_reportsNoFailureAfterAnInterruption(t *testing.T) {
 }
 
 func TestProxy_servesMoreLargeTransfersThanItHasSlots(t *testing.T) {
-	body := strings.Repeat("0123456789", tunnel.MaxDataBytes/4)
+	body := strings.Repeat("0123456789", tunnel.MediumResponseBytes/4)
 	url := startProxy(t, func(exchange *tunnel.Exchange, request *http.Request) {
 		received, _ := io.ReadAll(request.Body) // The client compares the result.
 		_, _ = exchange.Write(received)
@@ -171,7 +174,7 @@ func TestProxy_sendsALargeRequestWhileClonesHoldEverySlot(t *testing.T) {
 func TestProxy_keepsTheSlotOfAnInterruptedResponse(t *testing.T) {
 	var started atomic.Pointer[proxy]
 	var transmissionCount atomic.Int32
-	body := strings.Repeat("x", 2*tunnel.MaxDataBytes)
+	body := strings.Repeat("x", 2*tunnel.MediumResponseBytes)
 	p, url := startInspectableProxy(t, func(exchange *tunnel.Exchange, _ *http.Request) {
 		if transmissionCount.Add(1) == 2 {
 			assert.False(t, started.Load().transferSlots.TryAcquire(maxTransferCount), "the repetition has lost its slot")

@@ -92,6 +92,9 @@ func (p *proxy) serveGit(writer http.ResponseWriter, request *http.Request, oper
 	c.head.HasPackCache = operation == smarthttp.Fetch && p.packs != nil
 	c.head.MayBeResent = c.relay.closesConnection && mayResendPush(request)
 	c.head.StartsCommand, started.key = operation == smarthttp.Fetch && started.key == key, 0
+	if operation == smarthttp.Push {
+		defer c.startTicketRequest()()
+	}
 	if err := c.receiveBody(); err != nil {
 		c.sendError(err)
 		return

@@ -15,11 +15,21 @@ func (p *proxy) serveLFS(writer http.ResponseWriter, request *http.Request, name
 	c := p.newCall(writer, request, name, false)
 	defer c.release()
 	c.relay.isLFS, c.head.HasPackCache = true, request.Method == http.MethodGet && p.packs != nil
+	if request.Method == http.MethodPut {
+		defer c.startTicketRequest()()
+	}
 	if err := c.receiveBody(); err != nil {
 		c.sendError(err)
 	} else if c.obtainResponse() {
 		c.sendResponse()
 	}
+}
+
+// isLFSNodeFailure reports whether the held 429 stands for a 503 or 504, as sendLFSError's does.
+func (r *relay) isLFSNodeFailure() bool {
+	var failure api.LFSError
+	_ = json.NewDecoder(r.held.newReader()).Decode(&failure) // Another body has no reason.
+	return r.isLFS && (failure.Reason == string(status.Unavailable) || failure.Reason == string(status.OutcomeUnknown))
 }
 
 // sendLFSError answers 429 unless the request is invalid, because git-lfs does not repeat a batch after 503 or 504.

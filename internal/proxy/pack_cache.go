@@ -42,6 +42,8 @@ type cachedPack struct {
 	file  *tempfile.File
 	// ended is closed when the writer has finished or failed.
 	ended chan struct{}
+	// hasWriteFailed is set before that if file could not take the pack.
+	hasWriteFailed bool
 	// packCache.mutex guards these.
 	userCount         int
 	createdAt, usedAt time.Time
@@ -174,6 +176,8 @@ func (c *call) answerOffer(stream *tunnel.Stream, frame *tunnel.Frame) (outcome,
 		return abandoned, c.ctx.Err()
 	}
 	if pack.file.Size() < pack.offer.Size {
+		// The failures of other calls must not use up the retries of this one, so it waits for at most two writers.
+		c.head.HasPackCache, c.retryDeadline = !pack.hasWriteFailed && c.interruptionCount == 0, time.Time{}
 		return interrupted, fmt.Errorf("receive a shared pack: %w", io.ErrUnexpectedEOF)
 	}
 	c.relay.isUnpaced = true
@@ -200,7 +204,7 @@ func (c *call) receivePack(stream *tunnel.Stream, pack *cachedPack, frame *tunne
 		}
 		count := min(missingBytes, int64(len(frame.Data)))
 		if err := pack.file.Append(frame.Data[:count]); err != nil {
-			c.head.HasPackCache = false
+			c.head.HasPackCache, pack.hasWriteFailed = false, true
 			return errors.Join(errCacheFailed, err)
 		}
 		if missingBytes -= count; missingBytes == 0 {

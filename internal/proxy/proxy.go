@@ -33,10 +33,12 @@ const (
 	// GarbageCollectionPercent lets a live heap of a few megabytes use more of that.
 	GarbageCollectionPercent = 400
 	maxClientConnections     = 512
-	maxTransferCount         = 32
-	stallTimeout             = time.Minute
-	idleTimeout              = 16 * time.Minute
-	shutdownTimeout          = time.Minute
+	// reservedConnectionCount of them are never taken by feeds.
+	reservedConnectionCount = 32
+	maxTransferCount        = 32
+	stallTimeout            = time.Minute
+	idleTimeout             = 16 * time.Minute
+	shutdownTimeout         = time.Minute
 	// queueTimeout outlasts a failover, during which every connection may wait.
 	queueTimeout = 10 * time.Second
 	// retryRate is the budget of all requests together, in retries a second.
@@ -77,7 +79,10 @@ type proxy struct {
 	// streamingSlots limits those of them that advance at the pace of their clients. The others are spooled to their end.
 	// uploadSlots limits the large requests, which must not wait for clones.
 	transferSlots, streamingSlots, uploadSlots *semaphore.Weighted
-	metrics                                    *metrics
+	// mediumSlots limits the responses within their tunnel.MediumResponseBytes.
+	mediumSlots                   *semaphore.Weighted
+	feedSlots, uncountedFeedSlots *semaphore.Weighted
+	metrics                       *metrics
 	// stopping ends the feeds, which would delay a shutdown.
 	stopping context.Context
 }
@@ -116,7 +121,8 @@ func newProxy(stopping context.Context, config Config) (*proxy, error) {
 		config: config, pool: startPool(seeds, roots, config.IsDirect, pinned), spools: newSpoolBudget(config.StateDirectory, config.MaxSpoolBytes),
 		capabilities: newCapabilityCache(), packs: packs, pushLog: newPushLog(), retries: rate.NewLimiter(retryRate, 2*retryRate), stopping: stopping,
 		transferSlots: semaphore.NewWeighted(maxTransferCount), streamingSlots: semaphore.NewWeighted(maxTransferCount / 2),
-		uploadSlots: semaphore.NewWeighted(maxTransferCount),
+		uploadSlots: semaphore.NewWeighted(maxTransferCount), mediumSlots: semaphore.NewWeighted(maxTransferCount),
+		feedSlots: semaphore.NewWeighted(maxClientConnections - reservedConnectionCount), uncountedFeedSlots: semaphore.NewWeighted(reservedConnectionCount),
 	}
 	p.metrics = newMetrics(p)
 	return p, nil

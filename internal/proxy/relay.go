@@ -98,7 +98,7 @@ func (r *relay) addFrame(frame *tunnel.Frame) (err error) {
 	}
 	isUrgent := isKeepalive || frame.IsFlushed && !r.isGit
 	if !r.hasSlot && !r.isUnpaced && !isUrgent {
-		if _, err := r.held.Write(data); err == nil { // Without room, the response advances at the pace of the client.
+		if _, err := r.held.writeOptional(data); err == nil { // Without room, the response advances at the pace of the client.
 			return nil
 		}
 	}

@@ -56,12 +56,19 @@ func (s *spool) getSize() int64 {
 }
 
 // Write appends all of data, or nothing and fails with errSpoolFull.
-func (s *spool) Write(data []byte) (_ int, err error) {
+func (s *spool) Write(data []byte) (int, error) { return s.writeWithin(data, s.budget.maxFileBytes) }
+
+// writeOptional is Write for a response, which can be streamed instead. It leaves half of the budget to requests, which cannot.
+func (s *spool) writeOptional(data []byte) (int, error) {
+	return s.writeWithin(data, s.budget.maxFileBytes/2)
+}
+
+func (s *spool) writeWithin(data []byte, maxFileBytes int64) (_ int, err error) {
 	if size := len(s.memory) + len(data); s.file == nil && size <= maxMemoryBytes && s.reserveMemory(size) {
 		s.memory = append(s.memory, data...)
 		return len(data), nil
 	}
-	if !reserveBytes(&s.budget.fileBytes, len(data), s.budget.maxFileBytes) {
+	if !reserveBytes(&s.budget.fileBytes, len(data), maxFileBytes) {
 		return 0, fmt.Errorf("%w: --max-spool-bytes is %d", errSpoolFull, s.budget.maxFileBytes)
 	}
 	if s.file == nil {

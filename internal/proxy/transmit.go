@@ -8,8 +8,11 @@ import (
 	"net/http"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"gitfleet/internal/model"
 	"gitfleet/internal/proxy/tunnel"
+	"gitfleet/internal/support/connlimit"
 )
 
 // outcome classifies a transmission.
@@ -59,11 +62,15 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (r
 	defer stream.Release()
 	stream.SetMovable(c.isRepeatable)
 	pinned := c.pool.pin.setRecoveryIDs(head)
+	if ticket := c.pushTicket.Load(); ticket != nil {
+		head.PushTicket = *ticket
+	}
 	if err := sendRequest(stream, head, body); err != nil && !errors.Is(err, io.EOF) {
 		return interrupted, c.describeFailure(err)
 	}
 	releaseUploadSlot()
-	isFeed := false
+	isFeed, hasAwaitedRoom := false, false
+	defer c.releaseMediumSlot()
 	for frame := new(tunnel.Frame); !frame.IsLast; {
 		if err := stream.Receive(frame); err != nil {
 			return interrupted, c.describeFailure(err)
@@ -86,8 +93,14 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (r
 			output.beginResponse(response)
 		}
 		if frame.IsFlushed && !output.isGit && c.request.Method == http.MethodGet && c.isRepeatable {
+			slots, err := c.acquireFeedSlot()
+			if err != nil {
+				return abandoned, err
+			}
+			defer slots.Release(1)
 			// A repeated feed would skip or repeat events. Its client continues from a cursor.
 			c.isRepeatable, isFeed, output.isUnpaced = false, true, true
+			c.releaseMediumSlot()
 			c.releaseTransferSlot()
 			stream.MarkAsFeed()
 			defer context.AfterFunc(c.stopping, stream.Cancel)()
@@ -96,6 +109,7 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (r
 			return abandoned, err
 		}
 		if frame.Offer != nil && head.HasPackCache {
+			c.releaseMediumSlot()
 			if result, err := c.answerOffer(stream, frame); err != nil {
 				return result, err
 			}
@@ -104,14 +118,18 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (r
 			}
 		}
 		if frame.AwaitsRoom {
-			if frame.Data = nil; !isFeed && c.acquireTransferSlot() != nil {
+			if frame.Data = nil; !isFeed && c.acquireRoom(!hasAwaitedRoom) != nil {
 				return abandoned, c.ctx.Err()
 			}
+			hasAwaitedRoom = true
 			_ = stream.Send(new(tunnel.Frame)) // Receive fails too if this does.
 		}
 	}
 	switch statusCode := output.head.StatusCode; statusCode {
 	case http.StatusTooManyRequests:
+		if output.isLFSNodeFailure() {
+			return unavailable, c.describeFailure(output.describeResponse())
+		}
 		return overloaded, c.describeFailure(output.describeResponse())
 	case http.StatusServiceUnavailable:
 		return unavailable, c.describeFailure(output.describeResponse())
@@ -119,6 +137,37 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (r
 		return interrupted, c.describeFailure(output.describeResponse())
 	}
 	return answered, nil
+}
+
+// acquireRoom answers a tunnel.Frame.AwaitsRoom. The first takes a slot of another kind, so that a small fetch does not wait for clones.
+func (c *call) acquireRoom(isFirst bool) error {
+	if c.releaseMediumSlot(); !isFirst || c.hasTransferSlot {
+		return c.acquireTransferSlot()
+	}
+	err := c.mediumSlots.Acquire(c.ctx, 1)
+	c.hasMediumSlot = err == nil
+	return err
+}
+
+// acquireFeedSlot returns the slots of which it has taken one. Feeds do not end, so
+// the last reservedConnectionCount of them do not count toward maxClientConnections.
+func (c *call) acquireFeedSlot() (*semaphore.Weighted, error) {
+	if c.feedSlots.TryAcquire(1) {
+		return c.feedSlots, nil
+	}
+	if !c.uncountedFeedSlots.TryAcquire(1) {
+		return nil, fmt.Errorf("the proxy serves its limit of %d feeds", maxClientConnections)
+	}
+	connlimit.FromContext(c.ctx).Remove()
+	c.relay.closesConnection = true
+	return c.uncountedFeedSlots, nil
+}
+
+func (c *call) releaseMediumSlot() {
+	if c.hasMediumSlot {
+		c.mediumSlots.Release(1)
+		c.hasMediumSlot = false
+	}
 }
 
 func (c *call) acquireTransferSlot() error {

@@ -10,9 +10,9 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// authenticateNow is AuthenticateRequest at the cluster's time. It accepts a token that is valid throughout the
+// authenticateAtClusterTime is AuthenticateRequest now. It accepts a token that is valid throughout the
 // clock.Range, refuses one that is invalid throughout, and fails with status.Unavailable for any other.
-func (a *Authority) authenticateNow(ctx context.Context, token string) (Claims, error) {
+func (a *Authority) authenticateAtClusterTime(ctx context.Context, token string) (Claims, error) {
 	now, isCurrent := a.Clock.GetEstimate()
 	if !isCurrent {
 		// An invalid token does not wait for the clocks of peers, and neither does the admin token, which never expires.

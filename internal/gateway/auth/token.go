@@ -98,7 +98,8 @@ type signingKey struct {
 	id        uint32
 	expiresAt int64
 	// Each format has its own key, so that a payload cannot be presented in another one.
-	signers [len(tokenPrefixes)]*sync.Pool
+	signers   [len(tokenPrefixes)]*sync.Pool
+	ticketKey []byte
 }
 
 // signer is a keyed HMAC with buffers, pooled so that verification allocates only the subject.
@@ -129,6 +130,7 @@ func (a *Authority) SetKeys(usable keyring.UsableKeys) {
 	keys := new(keySet)
 	for _, key := range usable.Secrets {
 		signing := signingKey{id: binary.BigEndian.Uint32(deriveKey(key.Secret, "gitfleet signing key id 1")), expiresAt: key.ExpiresAt}
+		signing.ticketKey = deriveKey(key.Secret, "gitfleet push ticket 1")
 		for format := range signing.signers {
 			signing.signers[format] = newSignerPool(deriveKey(key.Secret, fmt.Sprint("gitfleet token signature ", format+1)))
 		}

@@ -181,7 +181,7 @@ func (c *Conn) Probe(ctx context.Context, head *RequestHead) (*ResponseHead, err
 	if err := stream.Receive(&frame); err != nil {
 		return nil, err
 	}
-	if frame.Response == nil || frame.Response.Status == nil && !frame.Response.IsForeign {
+	if frame.Response == nil || head.Target == "" && frame.Response.Status == nil && !frame.Response.IsForeign {
 		return nil, errors.New("the response to a probe has no status")
 	}
 	return frame.Response, nil
@@ -204,12 +204,16 @@ func (c *Conn) openStream(ctx context.Context, countsAsUse bool) (_ *Stream, err
 	}
 	c.mutex.Unlock()
 	stream.isComplete, stream.isFeed, stream.stopCancel = false, false, context.AfterFunc(ctx, stream.cancel)
-	if stream.grpc == nil {
+	if stream.wasIdle = stream.grpc != nil; !stream.wasIdle {
 		stream.beginWait()
-		if stream.grpc, err = c.grpc.NewStream(stream.ctx, &streamDescription, "/"+serviceName+"/"+methodName); err != nil {
+		if stream.grpc, err = c.startStream(stream.ctx); err != nil {
 			stream.Release()
 			return nil, err
 		}
 	}
 	return stream, nil
+}
+
+func (c *Conn) startStream(ctx context.Context) (grpc.ClientStream, error) {
+	return c.grpc.NewStream(ctx, &streamDescription, "/"+serviceName+"/"+methodName)
 }

@@ -19,7 +19,9 @@ const (
 
 	// MaxDataBytes limits Frame.Data.
 	MaxDataBytes = 32 << 10
-	// feedFrameBytes is smaller, because every client of a proxy can have a stalled feed.
+	// MediumResponseBytes lie between the first two Frame.AwaitsRoom of a response.
+	MediumResponseBytes = 224 << 10
+	// feedFrameBytes is smaller than MaxDataBytes, because every client of a proxy can have a stalled feed.
 	feedFrameBytes = 8 << 10
 	// maxFrameBytes leaves room for the largest head that httpserver accepts.
 	maxFrameBytes = 128 << 10

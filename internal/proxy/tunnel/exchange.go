@@ -47,8 +47,8 @@ type Exchange struct {
 	response                   ResponseHead
 	isHeadComplete, isHeadSent bool
 	output                     []byte
-	// roomBytes may be sent before the next Frame.AwaitsRoom.
-	roomBytes int64
+	// roomBytes may be sent before the next Frame.AwaitsRoom, and nextRoomBytes after it.
+	roomBytes, nextRoomBytes int64
 	// frameBytes is the size of a full frame.
 	frameBytes int
 	// sendMutex is needed because the goroutine of a push may propose an attempt during a keepalive.
@@ -58,7 +58,7 @@ type Exchange struct {
 func newExchange(stream *serverStream, first *Frame) *Exchange {
 	e := exchanges.Get().(*Exchange)
 	e.Head, e.stream, e.input, e.unread, e.receivedBytes = first.Request, stream, *first, first.Data, int64(len(first.Data))
-	if e.roomBytes, e.frameBytes = MaxDataBytes, MaxDataBytes; !first.IsLast {
+	if e.roomBytes, e.nextRoomBytes, e.frameBytes = MaxDataBytes, MediumResponseBytes, MaxDataBytes; !first.IsLast {
 		e.received = wait.NewSignal()
 	}
 	return e
@@ -200,7 +200,7 @@ func (e *Exchange) sendOutput(isFlushed bool) error {
 	e.roomBytes -= int64(len(frame.Data))
 	frame.IsFlushed, frame.AwaitsRoom = isFlushed, e.roomBytes <= 0 && e.input.IsLast
 	if e.roomBytes <= 0 {
-		e.roomBytes = math.MaxInt64
+		e.roomBytes, e.nextRoomBytes = e.nextRoomBytes, math.MaxInt64
 	}
 	// A feed advances at the pace of its client without a transfer slot, so it must never fill the window.
 	if isFlushed && e.Head.Method == http.MethodGet {

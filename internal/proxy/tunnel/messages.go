@@ -23,8 +23,8 @@ type Frame struct {
 	IsLast bool `msg:"l,omitempty"`
 	// IsFlushed is set if the client waits for Data.
 	IsFlushed bool `msg:"f,omitempty"`
-	// AwaitsRoom is set after the first MaxDataBytes of a response, and after every feedFrameBytes of a feed. The node continues
-	// after the proxy has sent an empty frame, so the proxy can limit the responses that may each fill a window.
+	// AwaitsRoom is set after the first MaxDataBytes of a response, after MediumResponseBytes more, and after every feedFrameBytes of a
+	// feed. The node continues after the proxy has sent an empty frame, so the proxy can limit the responses that may each fill a window.
 	AwaitsRoom bool `msg:"w,omitempty"`
 	// Offer names the bytes that follow Data. The proxy answers with a frame that may have SkipsOffer. This replaces AwaitsRoom.
 	Offer      *PackOffer `msg:"o,omitempty"`
@@ -49,7 +49,7 @@ type Field struct{ Name, Value string }
 
 // RequestHead describes a request.
 type RequestHead struct {
-	// IsProbe asks only for ResponseHead.Status.
+	// IsProbe asks only for ResponseHead.Status. With the Method, Target and Fields of a push, it asks for ResponseHead.PushTicket instead.
 	IsProbe bool    `msg:"p,omitempty"`
 	Method  string  `msg:"m"`
 	Target  string  `msg:"t"`
@@ -71,6 +71,8 @@ type RequestHead struct {
 	MayBeResent bool `msg:"x,omitempty"`
 	// Attempt is the request id of a Git push. If it is nil, the node proposes one.
 	Attempt *model.Attempt `msg:"a,omitempty"`
+	// PushTicket is that of an earlier probe for this request.
+	PushTicket []byte `msg:"T,omitempty"`
 	// ResolvesAttempt asks for the outcome of Attempt instead of a push. The body is that of the push.
 	// The answer is 200 with its report, or 204 if Attempt is never applied.
 	ResolvesAttempt bool `msg:"v,omitempty"`
@@ -89,6 +91,8 @@ type ResponseHead struct {
 	// BaseIndex, unless it is 0, is a recent model.Attempt.BaseIndex of that shard.
 	BaseIndex uint64      `msg:"b,omitempty"`
 	Status    *NodeStatus `msg:"S,omitempty"`
+	// PushTicket is empty if the token is invalid or needs none. If the node cannot tell, StatusCode is 503.
+	PushTicket []byte `msg:"T,omitempty"`
 }
 
 // NodeStatus answers a probe.

@@ -612,8 +612,8 @@ func (z *PackOffer) Msgsize() (s int) {
 func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.IsProbe == false {
 		zb0001Len--
@@ -647,9 +647,13 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.ResolvesAttempt == false {
+	if z.PushTicket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.ResolvesAttempt == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -733,6 +737,11 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "T"
+			o = append(o, 0xa1, 0x54)
+			o = msgp.AppendBytes(o, z.PushTicket)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendBool(o, z.ResolvesAttempt)
@@ -897,6 +906,28 @@ func (z *RequestHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "T":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PushTicket")
+				return
+			}
+			if zb0005 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.PushTicket == nil || uint32(cap(z.PushTicket)) < zb0005 {
+				z.PushTicket = make([]byte, zb0005)
+			} else {
+				z.PushTicket = z.PushTicket[:zb0005]
+			}
+			if uint32(len(bts)) < zb0005 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.PushTicket, bts[:zb0005])
+			bts = bts[zb0005:]
 		case "v":
 			z.ResolvesAttempt, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -931,7 +962,7 @@ func (z *RequestHead) Msgsize() (s int) {
 	} else {
 		s += z.Attempt.Msgsize()
 	}
-	s += 2 + msgp.BoolSize
+	s += 2 + msgp.BytesPrefixSize + len(z.PushTicket) + 2 + msgp.BoolSize
 	return
 }
 
@@ -939,8 +970,8 @@ func (z *RequestHead) Msgsize() (s int) {
 func (z *ResponseHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.IsForeign == false {
 		zb0001Len--
@@ -961,6 +992,10 @@ func (z *ResponseHead) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Status == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.PushTicket == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1011,6 +1046,11 @@ func (z *ResponseHead) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "T"
+			o = append(o, 0xa1, 0x54)
+			o = msgp.AppendBytes(o, z.PushTicket)
 		}
 	}
 	return
@@ -1119,6 +1159,28 @@ func (z *ResponseHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "T":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PushTicket")
+				return
+			}
+			if zb0004 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.PushTicket == nil || uint32(cap(z.PushTicket)) < zb0004 {
+				z.PushTicket = make([]byte, zb0004)
+			} else {
+				z.PushTicket = z.PushTicket[:zb0004]
+			}
+			if uint32(len(bts)) < zb0004 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.PushTicket, bts[:zb0004])
+			bts = bts[zb0004:]
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1143,5 +1205,6 @@ func (z *ResponseHead) Msgsize() (s int) {
 	} else {
 		s += z.Status.Msgsize()
 	}
+	s += 2 + msgp.BytesPrefixSize + len(z.PushTicket)
 	return
 }

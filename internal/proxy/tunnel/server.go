@@ -32,6 +32,8 @@ type Node interface {
 	FindRoute(model.ShardID) (ownerURL string, baseIndex uint64)
 	GetRecoveryID() string
 	HasRecovery(id string) bool
+	// IssuePushTicket returns ResponseHead.PushTicket, or an error if another node may be able to.
+	IssuePushTicket(context.Context, *RequestHead) ([]byte, error)
 }
 
 // Server is the node's end of all tunnels.
@@ -177,12 +179,24 @@ func (s *serverStream) serveRequest() (isReusable bool) {
 		slices.ContainsFunc(head.EarlierRecoveryIDs, func(id string) bool { return !node.HasRecovery(id) }):
 		exchange.response, exchange.isHeadComplete = ResponseHead{IsForeign: true}, true
 	case head.IsProbe:
-		exchange.response.Status = node.GetStatus()
+		exchange.answerProbe()
 	case !exchange.runHandler():
 		return false
 	}
 	s.entry.SetBusy(false)
 	return exchange.finishResponse()
+}
+
+func (e *Exchange) answerProbe() {
+	node := e.stream.server.node
+	if e.Head.Target == "" {
+		e.response.Status = node.GetStatus()
+		return
+	}
+	var err error
+	if e.response.PushTicket, err = node.IssuePushTicket(e.stream.ctx, e.Head); err != nil {
+		e.WriteHeader(http.StatusServiceUnavailable)
+	}
 }
 
 // waitForProxy aborts the stream if transfer stalls or fails.

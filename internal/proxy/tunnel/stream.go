@@ -23,6 +23,8 @@ type Stream struct {
 	// isComplete is set after a response that leaves the stream usable.
 	isComplete bool
 	isFeed     bool
+	// wasIdle is set until the first Send of a request that reuses the stream.
+	wasIdle    bool
 	releasedAt time.Time
 	// waitStart is a duration since processStart, or 0 unless the request waits for the node.
 	waitStart atomic.Int64
@@ -45,6 +47,17 @@ func (s *Stream) beginWait() {
 func (s *Stream) Send(frame *Frame) error {
 	s.beginWait()
 	defer s.waitStart.Store(0)
+	err, wasIdle := s.grpc.SendMsg(frame), s.wasIdle
+	if s.wasIdle = false; !wasIdle || !errors.Is(err, io.EOF) {
+		return err
+	}
+	// The node has evicted the idle stream, so gRPC has not sent frame.
+	replacement, startErr := s.conn.startStream(s.ctx)
+	if startErr != nil {
+		return err
+	}
+	_ = s.grpc.RecvMsg(new(Frame)) // Its failure frees the stream.
+	s.grpc = replacement
 	return s.grpc.SendMsg(frame)
 }
 

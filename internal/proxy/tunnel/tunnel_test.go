@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -13,6 +14,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/proxy/tunnel"
 	"gitfleet/internal/proxy/tunnel/tunneltest"
+	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/leaktest"
 	"gitfleet/internal/support/propertytest"
 )
@@ -73,6 +75,28 @@ func TestServer_servesNoRequestWithAnUnknownEarlierRecovery(t *testing.T) {
 	head, err := dialNode(t, nil).Probe(t.Context(), &tunnel.RequestHead{RecoveryID: "known", EarlierRecoveryIDs: []string{"other"}})
 	require.NoError(t, err)
 	require.True(t, head.IsForeign)
+}
+
+func TestStream_Send_replacesAnIdleStreamThatTheNodeHasEvicted(t *testing.T) {
+	entries := make(chan *connlimit.Entry, 3)
+	conn := dialNode(t, func(_ *tunnel.Exchange, request *http.Request) { entries <- connlimit.FromContext(request.Context()) })
+	request := &tunnel.Frame{Request: &tunnel.RequestHead{Target: "/"}, IsLast: true}
+	other, err := conn.OpenStream(t.Context())
+	require.NoError(t, err)
+	defer other.Release()
+	evicted := sendFrames(t, conn, request)
+	receiveFrame(t, evicted)
+	evicted.Release()
+
+	receivedBytes := conn.GetReceivedBytes()
+	(<-entries).Abort()
+	require.Eventually(t, func() bool { return conn.GetReceivedBytes() > receivedBytes }, time.Minute, time.Millisecond)
+	require.NoError(t, other.Send(request))
+	receiveFrame(t, other) // It follows the end of the evicted stream.
+
+	stream := sendFrames(t, conn, request)
+	defer stream.Release()
+	require.Equal(t, http.StatusOK, receiveFrame(t, stream).Response.StatusCode)
 }
 
 func TestExchange_checksTheLengthOfABody(t *testing.T) {

@@ -30,6 +30,8 @@ func (Node) FindRoute(model.ShardID) (string, uint64)                         { 
 func (Node) GetRecoveryID() string                                            { return RecoveryID }
 func (Node) HasRecovery(id string) bool                                       { return id == RecoveryID }
 
+func (Node) IssuePushTicket(context.Context, *tunnel.RequestHead) ([]byte, error) { return nil, nil }
+
 func (Node) GetStatus() *tunnel.NodeStatus {
 	return &tunnel.NodeStatus{ClusterID: "test", ShardCount: ShardCount, IsReady: true}
 }
