@@ -235,6 +235,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Certificates were loaded late, or too early](bugs/certificate-reloads.md)
 - [The fault checker blamed the product for a fork of a dropped collection](bugs/checker-housekeeping-versions.md)
 - [The pace of checkpoints slowed with each one](bugs/checkpoint-pace-slowed.md)
+- [Writes were admitted whose checkpoints did not fit](bugs/checkpoints-of-new-repositories.md)
 - [A worker stopped before exec hung its node](bugs/child-stopped-before-exec.md)
 - [Commands gave up after a node that was cut off from its peers](bugs/client-isolated-first-node.md)
 - [The Go client dropped a key, replaced bytes and skipped URLs](bugs/client-key-text-and-silent-node.md)

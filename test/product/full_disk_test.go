@@ -2,6 +2,7 @@ package product
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -16,9 +17,9 @@ import (
 )
 
 // startFixtureWithDiskLimit returns a function that sets a failpoint on every node.
-func startFixtureWithDiskLimit(t *testing.T) (*fixture, func(failpoint.Name)) {
+func startFixtureWithDiskLimit(t *testing.T, flags ...string) (*fixture, func(failpoint.Name)) {
 	directory := t.TempDir()
-	f := startFixtureWithOptions(t, testcluster.Options{NodeFlags: []string{"--restore-window=1h"}, ConfigureNode: func(node *testcluster.Node) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeFlags: append(flags, "--restore-window=1h"), ConfigureNode: func(node *testcluster.Node) {
 		node.Command = append([]string{"env", failpoint.DirectoryVariable + "=" + directory}, node.Command...)
 	}})
 	return f, func(name failpoint.Name) {
@@ -92,4 +93,50 @@ func TestArchivesStayWithinTheCache(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	require.LessOrEqual(t, len(paths), cacheBytes/(3<<20))
+}
+
+func TestNewRepositoriesLeaveSpaceForTheirDatabases(t *testing.T) {
+	f, setFailpoint := startFixtureWithDiskLimit(t, "--checkpoint-bytes=512MiB")
+	setFailpoint(failpoint.ScarceDiskSpace)
+	var err error
+	for index := 0; err == nil; index++ {
+		require.Less(t, index, 2048, "the databases of 512 repositories take the 8 MiB above the watermark of writes")
+		name := fmt.Sprint("team/app-", index)
+		if err = f.Nodes[0].TryCall("POST", "/v1/repos", api.CreateRequest{Name: name}, nil); err == nil {
+			err = f.Nodes[0].TryCall("POST", "/v1/repos/"+name+"/commits", newCommitRequest("main", "", "a", "a"), nil)
+		}
+	}
+	require.ErrorContains(t, err, "nearly full")
+	f.newCommandLine().runCommand("repo", "delete", "--namespace", "team", "--purge")
+	testcluster.WaitUntil(t, func() error {
+		return f.Nodes[0].TryCall("POST", "/v1/repos", api.CreateRequest{Name: "other/app"}, nil)
+	})
+}
+
+func TestPurgeFreesTheDatabaseOnABusyFullNode(t *testing.T) {
+	f, setFailpoint := startFixtureWithDiskLimit(t)
+	setFailpoint(failpoint.ScarceDiskSpace)
+	f.Nodes[0].CreateRepository("team/purged") // The checkpoint after this purge creates the database of the next repository.
+	f.requireStatus(204, f.AdminToken, "DELETE", "/v1/repos/team/purged?purge=true", nil)
+	purged, _ := f.createWithReadme("team/purged")
+	_, tip := f.createWithReadme("team/busy")
+	countDatabases := func() int {
+		paths, err := filepath.Glob(filepath.Join(f.Nodes[0].DataDirectory, "repos", "*", purged.ID+".db"))
+		require.NoError(t, err)
+		return len(paths)
+	}
+	testcluster.WaitUntil(t, func() error {
+		if countDatabases() == 0 {
+			return errors.New("the repository has no database yet")
+		}
+		return nil
+	})
+	f.requireStatus(204, f.AdminToken, "DELETE", "/v1/repos/team/purged?purge=true", nil)
+	testcluster.WaitUntil(t, func() error {
+		tip = f.createCommit("team/busy", newCommitRequest("main", tip, "tip", tip)) // An idle node would checkpoint anyway.
+		if countDatabases() > 0 {
+			return errors.New("the database exists")
+		}
+		return nil
+	})
 }

@@ -24,6 +24,8 @@ type Catalog struct {
 	outbox   outboxTail
 	// effects locates, per repository, the committed effects after the last checkpoint.
 	effects map[model.RepoID]LoggedEffects
+	// newDatabaseCount is the number of effects that start at sequence number 1.
+	newDatabaseCount int
 	// needsCheckpoint is set while the uncapturedCost of a repository is at least maxReplayCost, or
 	// unsavedFeedBytes, which counts the feed rows after the last checkpoint that began, at least maxUnsavedFeedBytes.
 	needsCheckpoint  bool

@@ -94,13 +94,23 @@ func (c *Catalog) FinishCheckpoint(checkpoint *Checkpoint) {
 	for _, update := range checkpoint.Databases {
 		logged := c.effects[update.Repo] // After SkipEffects, it has none of the effects of update.
 		appliedCount := logged.CountThrough(update.Effects.FirstSeq - 1 + uint64(len(update.Effects.Indexes)))
+		c.removeEffects(update.Repo)
 		if len(logged.Indexes) <= appliedCount {
-			delete(c.effects, update.Repo)
 			continue
 		}
 		c.effects[update.Repo] = logged.Skip(appliedCount)
 	}
 }
+
+func (c *Catalog) removeEffects(id model.RepoID) {
+	if c.effects[id].FirstSeq == 1 {
+		c.newDatabaseCount--
+	}
+	delete(c.effects, id)
+}
+
+// CountNewDatabases returns the number of databases that the next checkpoint creates.
+func (c *Catalog) CountNewDatabases() int { return c.newDatabaseCount }
 
 // DecodeRepositoryRow returns the record in a stored row, or nil if the row is of another table.
 func DecodeRepositoryRow(key string, value []byte) *model.Repository {

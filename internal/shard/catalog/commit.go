@@ -113,6 +113,9 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 		logged.uncapturedCost += len(rows.Data)
 	}
 	c.effects[state.ID] = logged
+	if logged.FirstSeq == 1 && len(logged.Indexes) == 1 {
+		c.newDatabaseCount++
+	}
 	c.needsCheckpoint = c.needsCheckpoint || logged.uncapturedCost >= maxReplayCost
 
 	state.Seq++

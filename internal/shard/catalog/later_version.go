@@ -17,7 +17,7 @@ func (c *Catalog) skipEffects(skip *SkipEffects, now int64) error {
 	}
 	repository := *current
 	state := &repository.State
-	delete(c.effects, id)
+	c.removeEffects(id)
 	state.Seq, state.EffectID = later.Layer.Seq, later.Layer.EffectID
 	if later.DefaultBranch != "" && state.Adoptions.Has(model.AdoptsBranch) {
 		state.DefaultBranch, state.Adoptions = later.DefaultBranch, state.Adoptions&^model.AdoptsBranch

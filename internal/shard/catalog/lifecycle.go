@@ -190,7 +190,7 @@ func (c *Catalog) markDeleted(repository model.Repository) {
 // releaseIfUnused gives up the database of a repository that neither it nor a fork can read.
 func (c *Catalog) releaseIfUnused(repository *model.Repository) {
 	if id := repository.State.ID; IsReleased(repository) {
-		delete(c.effects, id)
+		c.removeEffects(id)
 		delete(c.unpinned, id)
 		c.released = append(c.released, id)
 		c.putRow(makeRepoKey(unfinalizedTable, id), new(numberRow))

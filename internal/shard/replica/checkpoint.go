@@ -27,6 +27,8 @@ const (
 	// A checkpoint writes one database at a time, and one more after each writerGrowthInterval.
 	// At full concurrency from the start it would delay requests. See journal/design/cold-repositories.md.
 	writerGrowthInterval = time.Second
+	// releaseCheckpointDelay lets the purges of many repositories share one checkpoint.
+	releaseCheckpointDelay = 10 * time.Second
 )
 
 // journalWriter is repodb.AppendEffects or repodb.CreateWithJournal.
@@ -49,6 +51,14 @@ func (r *Replica) runEarlyCheckpoint() time.Duration {
 	isNeeded, _ := QueryCatalog(r, (*catalog.Catalog).NeedsCheckpoint)
 	if group, err := r.GetGroup(); isNeeded && err == nil {
 		_ = group.Checkpoint(r.ctx) // A failure is logged, and later effects signal again.
+	}
+	return wait.Never
+}
+
+// removeReleasedDatabases frees the space of purged repositories on a low disk, which cannot wait for a paced checkpoint.
+func (r *Replica) removeReleasedDatabases() time.Duration {
+	if group, err := r.GetGroup(); err == nil && r.store.isDiskLow() {
+		_ = group.Checkpoint(r.ctx) // A failure is logged, and a paced checkpoint repeats the removal.
 	}
 	return wait.Never
 }
@@ -93,6 +103,7 @@ func (r *Replica) writeCheckpoint(ctx context.Context, position multiraft.Positi
 	r.checkpoint = position
 	r.catalog.FinishCheckpoint(checkpoint)
 	r.resizeRowCache()
+	r.updatePendingBytes()
 	return nil
 }
 

@@ -34,7 +34,9 @@ type Observer interface {
 
 // Replica is this node's copy of one data shard, and its multiraft.StateMachine.
 type Replica struct {
-	usageSample atomic.Pointer[usageSample]
+	// pendingBytes is the replica's part of diskspace.AddPendingBytes. mutex guards it.
+	pendingBytes int64
+	usageSample  atomic.Pointer[usageSample]
 
 	id       model.ShardID
 	config   Config
@@ -60,6 +62,8 @@ type Replica struct {
 	databaseLocks    [64]sync.Mutex
 	repairs          singleflight.Group
 	checkpointSignal wait.Task
+	// releaseSignal reports a repository whose database the next checkpoint removes.
+	releaseSignal wait.Task
 
 	// databaseScan is guarded by mutex. So is historyChangeIndex, the last entry that made an earlier scan invalid.
 	databaseScan       databaseScanState
@@ -115,6 +119,7 @@ func (s *Store) OpenReplica(host *multiraft.Host, shard model.ShardID, observer 
 	r.startIncomingCleanup()
 	r.startScrub()
 	r.AddTask(&r.checkpointSignal, 0, r.runEarlyCheckpoint)
+	r.AddTask(&r.releaseSignal, releaseCheckpointDelay, r.removeReleasedDatabases)
 	s.replicas.Store(shard, r)
 	return r, nil
 }
@@ -137,6 +142,7 @@ func (r *Replica) loadCheckpoint() error {
 	}
 	r.checkpoint, r.catalog = position, catalog.New(r.rows, position.Index, r)
 	r.resizeRowCache()
+	r.updatePendingBytes()
 	r.extentChangeIndex = position.Index
 	r.extents.reset()
 	r.scanSignal.Notify()
@@ -151,6 +157,7 @@ func (r *Replica) stop() {
 	r.store.replicas.CompareAndDelete(r.id, r)
 	r.mutex.Lock() // No reader of the catalog store outlives this.
 	r.cancel()
+	r.updatePendingBytes()
 	r.mutex.Unlock()
 	r.background.Wait()
 	for _, task := range r.tasks {
@@ -223,6 +230,7 @@ func (r *Replica) Apply(index uint64, data []byte) any {
 	if command != nil && command.RequiresExtents() {
 		r.extentChangeIndex = index
 	}
+	r.updatePendingBytes()
 	if r.catalog.NeedsCheckpoint() {
 		r.checkpointSignal.Notify()
 	}
@@ -238,6 +246,7 @@ func (r *Replica) OnRepositoryChange(repository *model.Repository) {
 	}
 	if catalog.IsReleased(repository) {
 		r.observer.OnRelease(id)
+		r.releaseSignal.Notify()
 	}
 }
 

@@ -109,12 +109,13 @@ func (m *Monitor) refreshSample(maxAge time.Duration) error {
 	} else if failpoint.IsSet(failpoint.ScarceDiskSpace) {
 		m.freeBytes = 520 << 20
 	}
+	freeBytesGauge.Set(float64(m.freeBytes))
+	m.freeBytes = deductPendingBytes(m.freeBytes)
 	if m.freeBytes >= MinForExtents {
 		m.fullSince = time.Time{}
 	} else if m.fullSince.IsZero() {
 		m.fullSince = m.sampledAt
 	}
-	freeBytesGauge.Set(float64(m.freeBytes))
 	return nil
 }
 

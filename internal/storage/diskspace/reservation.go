@@ -1,6 +1,9 @@
 package diskspace
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // A writer reserves each part of a file just before it writes that part. The next sample of the file system includes the
 // written bytes and replaces the reservation, so nothing is released, and a killed writer leaks nothing.
@@ -11,6 +14,17 @@ const (
 	SpoolAllowanceBytes = 64 << 20
 	SpillAllowanceBytes = 32 << 20
 )
+
+// pendingBytes belongs to the process, because all its monitors are for one data directory.
+var pendingBytes atomic.Int64
+
+// AddPendingBytes changes the space that is kept for what checkpoints will write. size may be negative.
+func AddPendingBytes(size int64) { pendingBytes.Add(size) }
+
+// deductPendingBytes makes new data give way to the checkpoints, but no work below MinForWrites, which includes them.
+func deductPendingBytes(freeBytes int64) int64 {
+	return max(freeBytes-pendingBytes.Load(), min(freeBytes, MinForWrites-1))
+}
 
 // SetReclaimer has Reserve call reclaim, which removes disposable files, before it refuses.
 func (m *Monitor) SetReclaimer(reclaim func()) { m.reclaim.Store(&reclaim) }
