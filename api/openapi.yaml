@@ -493,7 +493,7 @@ paths:
       summary: Delete repositories of a namespace for a few seconds
       parameters:
         - { name: force, in: query, description: "Also delete the repositories that have read_only or deny_force_push.", schema: { type: boolean } }
-        - { name: purge, in: query, description: "Delete without a restore window.", schema: { type: boolean } }
+        - { name: purge, in: query, description: "Delete without a restore window, and end the windows of the deleted repositories.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/IdempotencyKey" }
       responses:
         "200":

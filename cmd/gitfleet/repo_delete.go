@@ -44,7 +44,7 @@ func newRepoDeleteCommand() *cobra.Command {
 	flags.StringVar(&namespace, "namespace", "", "delete every unprotected repository in this namespace")
 	flags.StringVar(&id, "id", "", "delete only the repository with this id; with --purge, it can be a deleted one whose name was reused")
 	flags.BoolVar(&options.Force, "force", false, "with --namespace, also delete the repositories that are read-only or deny force pushes")
-	flags.BoolVar(&options.Purge, "purge", false, "delete without a restore window")
+	flags.BoolVar(&options.Purge, "purge", false, "delete without a restore window, and end the window of a deleted repository")
 	return command
 }
 

@@ -87,3 +87,7 @@ func TestDeleteNamespace_hasMoreIfARepositoryWasCreatedAfterARefusedAttempt(t *t
 		require.Equal(t, newerNames, backend.names)
 	}
 }
+
+func (*delayingBackend) GetUsage(context.Context, *shardapi.UsageCall) (shardapi.Usage, error) {
+	return shardapi.Usage{}, nil
+}

@@ -106,7 +106,7 @@ func (s *Server) deleteNamespace(c *call) error {
 	}
 	idempotency := c.getIdempotency()
 	deletion, err := recordOnce(s, c, c.Subject, idempotency, func() (api.NamespaceDeletion, error) {
-		plan, err := recordOnce(s, c, c.Subject, deriveIdempotency(idempotency, "plan"), func() (deletionPlan, error) { return s.planFirstDeletion(c, isForced) })
+		plan, err := recordOnce(s, c, c.Subject, deriveIdempotency(idempotency, "plan"), func() (deletionPlan, error) { return s.planFirstDeletion(c, isForced, purges) })
 		if err != nil {
 			return api.NamespaceDeletion{}, err
 		}
@@ -116,6 +116,10 @@ func (s *Server) deleteNamespace(c *call) error {
 		if err == nil && isEarlierPlan && !deletion.HasMore { // plan lacks the repositories that were created since an earlier attempt.
 			remaining, listErr := s.planDeletion(c, isForced)
 			deletion.HasMore = listErr != nil || len(remaining.Repositories) > 0
+			if purges && !deletion.HasMore {
+				usage, usageErr := s.readUsage(c, false)
+				deletion.HasMore = usageErr != nil || usage.Restorable.RepoCount > 0
+			}
 		}
 		return deletion, err
 	})
@@ -143,18 +147,23 @@ type deletionPlan struct {
 	Repositories map[string]model.RepoID `json:"repositories"`
 	SkippedCount int                     `json:"skipped_count"`
 	HasMore      bool                    `json:"has_more"`
-	// Positions, from cluster version 5, replaces the other fields if there is more than a page.
+	// Positions, from cluster version 5, replaces the other fields if there is more than a page, or a restore window to end.
 	Positions []shardapi.ShardPosition `json:"positions,omitempty"`
 	// JobKey is random. An Idempotency-Key is unique only in the shard that records the plan, and only while it does.
 	JobKey [16]byte `json:"job_key,omitzero"`
 }
 
-func (s *Server) planFirstDeletion(c *call, isForced bool) (deletionPlan, error) {
+func (s *Server) planFirstDeletion(c *call, isForced, purges bool) (deletionPlan, error) {
 	plan, err := s.planDeletion(c, isForced)
-	if err != nil || !plan.HasMore {
+	endsRestoreWindows := purges && s.config.Directory.GetClusterVersion() >= model.ClusterVersion6
+	if err != nil || !plan.HasMore && !endsRestoreWindows {
 		return plan, err
 	}
+	// This follows the listing, so a repository that is deleted meanwhile is in plan or in usage.
 	usage, err := s.readUsage(c, true)
+	if !plan.HasMore && usage.Restorable.RepoCount == 0 {
+		return plan, err
+	}
 	return deletionPlan{Positions: usage.Positions, JobKey: model.NewTokenID(model.SystemShard)}, err
 }
 

@@ -9,6 +9,8 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/client"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/test/testcluster"
 )
 
 // The records of the two requests are in different shards, so the second one is no conflict.
@@ -30,4 +32,30 @@ func TestDeleteNamespace_runsItsOwnJobWithTheKeyOfAnotherNamespace(t *testing.T)
 		usage := decodeJSON[api.NamespaceUsage](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/namespaces/"+namespace, nil))
 		require.Zero(t, usage.Live.RepoCount, namespace)
 	}
+}
+
+func TestDeleteNamespace_endsTheRestoreWindowsWithPurge(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ShardCount: 2, NodeFlags: []string{"--restore-window=1h"}})
+	node := f.Nodes[0]
+	const holderCount = catalog.DeletionPageSize + 2
+	node.Call("POST", "/v1/repos", api.CreateRequest{Name: "team/reused", DenyForcePush: true}, nil)
+	for range holderCount {
+		node.DeleteRepository("team/reused")
+		node.CreateRepository("team/reused")
+	}
+	for _, name := range []string{"team/deleted", "team2/deleted"} {
+		node.CreateRepository(name)
+		node.DeleteRepository(name)
+	}
+	deleteNamespace := func(options client.NamespaceDeletionOptions) api.NamespaceDeletion {
+		deletion, err := f.admin.DeleteNamespaceWithOptions(t.Context(), "team", options)
+		require.NoError(t, err)
+		return deletion
+	}
+	require.Equal(t, api.NamespaceDeletion{DeletedCount: holderCount + 1, SkippedCount: 1}, deleteNamespace(client.NamespaceDeletionOptions{Purge: true}))
+	f.requireStatus(404, f.AdminToken, "POST", "/v1/repos/team/deleted/restore", api.RestoreRequest{})
+	require.Equal(t, api.NamespaceDeletion{}, deleteNamespace(client.NamespaceDeletionOptions{Force: true}))
+	require.Equal(t, api.NamespaceDeletion{DeletedCount: 1}, deleteNamespace(client.NamespaceDeletionOptions{Purge: true, Force: true}))
+	f.requireStatus(404, f.AdminToken, "POST", "/v1/repos/team/reused/restore", api.RestoreRequest{})
+	f.requireStatus(200, f.AdminToken, "POST", "/v1/repos/team2/deleted/restore", api.RestoreRequest{})
 }

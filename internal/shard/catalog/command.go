@@ -362,6 +362,8 @@ type NamespaceDeletion struct {
 	Namespace    string              `msg:"n"`
 	Epoch        model.RecoveryEpoch `msg:"e,omitempty"`
 	MaxLiveIndex uint64              `msg:"i"`
+	// EndsRestoreWindows, from cluster version 6, includes the restorable repositories that last became live by MaxLiveIndex.
+	EndsRestoreWindows bool `msg:"w,omitempty"`
 	// Audit is stored for each deleted repository.
 	Audit *model.AuditRecord `msg:"a,omitempty"`
 }

@@ -4178,12 +4178,16 @@ func (z *LostLayer) Msgsize() (s int) {
 func (z *NamespaceDeletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
-	if z.Audit == nil {
+	if z.EndsRestoreWindows == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4207,6 +4211,11 @@ func (z *NamespaceDeletion) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa1, 0x69)
 		o = msgp.AppendUint64(o, z.MaxLiveIndex)
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "w"
+			o = append(o, 0xa1, 0x77)
+			o = msgp.AppendBool(o, z.EndsRestoreWindows)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			if z.Audit == nil {
@@ -4265,6 +4274,12 @@ func (z *NamespaceDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxLiveIndex")
 				return
 			}
+		case "w":
+			z.EndsRestoreWindows, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndsRestoreWindows")
+				return
+			}
 		case "a":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4296,7 +4311,7 @@ func (z *NamespaceDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NamespaceDeletion) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.Namespace) + 2 + z.Epoch.Msgsize() + 2 + msgp.Uint64Size + 2
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.Namespace) + 2 + z.Epoch.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2
 	if z.Audit == nil {
 		s += msgp.NilSize
 	} else {

@@ -2,8 +2,10 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
 
@@ -27,31 +29,56 @@ func (c *Catalog) continueDeletion(command *Command) (outcome Outcome) {
 	if progress.IsComplete {
 		return outcome
 	}
-	if progress.AfterName == "" {
+	if progress == (DeletionProgress{}) {
 		c.scheduleExpiry(command.Time+deletionJobRetention.Milliseconds(), key)
 	}
-	visitedCount := 0
-	for repository := range c.ListByName(job.Namespace+"/", progress.AfterName) {
-		switch {
-		case repository.LiveIndex > job.MaxLiveIndex:
-		case command.SkipsProtected && repository.SurvivesNamespaceDeletion():
-			progress.SkippedCount++
-		default:
-			outcome.Expired = append(outcome.Expired, repository)
-		}
-		if progress.AfterName, visitedCount = repository.Name, visitedCount+1; visitedCount == DeletionPageSize {
-			break
-		}
-	}
+	outcome.Expired = c.selectDeletionPage(command, &progress)
 	for _, listed := range outcome.Expired {
-		c.deleteWithWindow(*c.GetRepository(listed.State.ID), command)
+		if repository := c.GetRepository(listed.State.ID); repository.Phase == model.Restorable {
+			c.addTombstone(repository, command)
+			c.markDeleted(*repository)
+		} else {
+			c.deleteWithWindow(*repository, command)
+		}
 		if job.Audit != nil {
 			record := *job.Audit
 			setAuditSubject(&record, listed)
 			c.addAuditRecord(&record, command.Time)
 		}
 	}
-	progress.DeletedCount, progress.IsComplete = progress.DeletedCount+len(outcome.Expired), visitedCount < DeletionPageSize
+	progress.DeletedCount += len(outcome.Expired)
 	c.putRow(key, &progress)
 	return outcome
+}
+
+// selectDeletionPage returns up to DeletionPageSize repositories to delete, and advances progress past their names.
+func (c *Catalog) selectDeletionPage(command *Command, progress *DeletionProgress) (selected []*model.Repository) {
+	job, visitedCount := command.DeleteNamespace, 0
+	names := c.ListByName(job.Namespace+"/", progress.AfterName)
+	if job.EndsRestoreWindows {
+		names = slices.Values(c.ListWithRestorable(job.Namespace+"/", progress.AfterName, DeletionPageSize))
+	}
+	for named := range names {
+		holders, skippedCount := []*model.Repository{named}, 0
+		if job.EndsRestoreWindows {
+			holders = c.ListNamed(named.Name)
+		}
+		for _, repository := range holders {
+			switch {
+			case repository.LiveIndex > job.MaxLiveIndex:
+			case command.SkipsProtected && repository.SurvivesNamespaceDeletion():
+				skippedCount++
+			case len(selected) == DeletionPageSize:
+				return selected // The next page visits this name again.
+			default:
+				selected = append(selected, repository)
+			}
+		}
+		progress.AfterName, progress.SkippedCount = named.Name, progress.SkippedCount+skippedCount
+		if visitedCount++; visitedCount == DeletionPageSize {
+			return selected
+		}
+	}
+	progress.IsComplete = true
+	return selected
 }

@@ -83,7 +83,7 @@ func (c *UsageCall) FindShard(int) model.ShardID { return c.Shard }
 // Usage answers a UsageCall. Its first fields are those of model.Usage.
 type Usage struct {
 	Live, Restorable, DeletedAncestors model.PhaseUsage
-	// Positions, for ListsPositions, has each shard with a live repository of the namespace.
+	// Positions, for ListsPositions, has each shard with a live or restorable repository of the namespace.
 	Positions []ShardPosition `msg:",omitempty"`
 }
 

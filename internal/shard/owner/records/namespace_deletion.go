@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/limiter"
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/owner/kernel"
 	"gitfleet/internal/shard/shardapi"
@@ -56,6 +57,7 @@ func (s *Service) deleteNamespace(ctx context.Context, call *shardapi.DeletionCa
 // a completion is final, and a stale state only asks for another request.
 func (l Leader) runDeletion(ctx context.Context, call *shardapi.DeletionCall, position shardapi.ShardPosition, onDeletion func()) (progress catalog.DeletionProgress, err error) {
 	job := &catalog.NamespaceDeletion{Key: call.Key, Namespace: call.Namespace, Epoch: position.Epoch, MaxLiveIndex: position.Index, Audit: call.Target.Audit}
+	job.EndsRestoreWindows = call.Purges && l.Config.Directory.GetClusterVersion() >= model.ClusterVersion6
 	var restoreWindow int64
 	if !call.Purges {
 		restoreWindow = l.service.getRestoreWindow()
@@ -64,13 +66,16 @@ func (l Leader) runDeletion(ctx context.Context, call *shardapi.DeletionCall, po
 		l.service.feed.Bind(l.Leader).DrainNamespaceStreams(ctx, call.Namespace)
 	}
 	for {
-		var liveCount int64
+		var repositoryCount int64
 		err := l.Replica.ViewCatalog(func(c *catalog.Catalog) error {
 			usage, _ := c.GetCountedUsage(call.Namespace)
-			progress, liveCount = c.GetDeletionProgress(call.Key), usage.Live.RepoCount
+			progress, repositoryCount = c.GetDeletionProgress(call.Key), usage.Live.RepoCount
+			if job.EndsRestoreWindows {
+				repositoryCount += usage.Restorable.RepoCount
+			}
 			return kernel.CheckTargetToken(c, &call.Target)
 		})
-		cost := limiter.RequestCost + time.Duration(min(liveCount, catalog.DeletionPageSize))*deletionRecordCost
+		cost := limiter.RequestCost + time.Duration(min(repositoryCount, catalog.DeletionPageSize))*deletionRecordCost
 		if err != nil || progress.IsComplete || ctx.Err() != nil || limiter.Get().WaitForCPU(ctx, scheduler.NewKey(call.Namespace+"/"), cost) != nil {
 			return progress, err
 		}

@@ -39,7 +39,7 @@ func (s *Service) getUsage(ctx context.Context, host *multiraft.Host, shards []m
 		if err != nil {
 			return nil, err
 		}
-		if total.AddCounters(usage); call.ListsPositions && usage.Live.RepoCount > 0 {
+		if total.AddCounters(usage); call.ListsPositions && usage.Live.RepoCount+usage.Restorable.RepoCount > 0 {
 			total.Positions = append(total.Positions, position)
 		}
 	}

@@ -1071,7 +1071,7 @@ class AsyncOperations:
 
         force: Also delete the repositories that have read_only or deny_force_push.
 
-        purge: Delete without a restore window.
+        purge: Delete without a restore window, and end the windows of the deleted repositories.
         """
         request = Request(
             "DELETE",
