@@ -395,6 +395,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A firewall test failed on a kernel with Multipath TCP](bugs/multipath-tcp-test-listener.md)
 - [A second process takes the name of a seed at which nodes queue](bugs/name-check-in-seed-queue.md)
 - [A repeated namespace deletion reported no more repositories](bugs/namespace-deletion-reused-plan.md)
+- [A namespace purge left the deleted repositories restorable](bugs/namespace-purge-keeps-deleted.md)
 - [A namespace purge ended the window of a concurrent deletion](bugs/namespace-purge-kept-windows.md)
 - [A namespace token filled the disks with records that nothing could free](bugs/namespace-records-filled-disks.md)
 - [The main job was refused beside six tenants](bugs/neighbour-refusals.md)
@@ -431,6 +432,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A purge with the id of a deleted repository left it restorable](bugs/purge-with-id-of-deleted-repository.md)
 - [A power loss brought back the database of a purged repository](bugs/purged-database-after-power-loss.md)
 - [An expired token could finish a push for hours](bugs/push-after-token-expiry.md)
+- [A token with `push_refs` chose the default branch](bugs/push-refs-chose-default-branch.md)
 - [Python processes received each other's forks and tokens](bugs/python-client-after-fork.md)
 - [The Python client lost cancellations, raised raw TLS errors and hung on a paused node](bugs/python-client-waits.md)
 - [`compare` was quadratic for two edited lines](bugs/quadratic-comparison.md)

@@ -11,7 +11,8 @@ import (
 type Adoptions uint8
 
 const (
-	// AdoptsBranch makes the first created branch the default branch. Such a repository has no branch.
+	// AdoptsBranch makes the first created branch the default branch. Such a repository has only branches
+	// that tokens with push_refs have created, and not its default branch.
 	AdoptsBranch Adoptions = 1 << iota
 	// AdoptsFormat takes the object format from the first effect. Such a repository has no effect and no ancestor.
 	AdoptsFormat

@@ -7,7 +7,7 @@
 
 ## Invariant
 
-`RepoState.Adoptions` names the settings that nobody has chosen. With `AdoptsBranch` the repository has no branch, and with `AdoptsFormat` no
+`RepoState.Adoptions` names the settings that nobody has chosen. With `AdoptsBranch` the repository has no branch, except [those of tokens with `push_refs`](../bugs/push-refs-chose-default-branch.md), and with `AdoptsFormat` no
 effect and no ancestor. The log entry that ends either condition also sets the setting. A chosen setting is never replaced by a write.
 
 | What else reads or moves the settings | Rule |

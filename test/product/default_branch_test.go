@@ -88,3 +88,30 @@ func TestImport_choosesTheFormatOfAnEmptyRepository(t *testing.T) {
 	cli.runCommand("repo", "create", "team/chosen", "--object-format=sha1")
 	cli.requireFailure("object format", "repo", "import", source.Directory, "team/chosen")
 }
+
+func TestDefaultBranch_isNotChosenByATokenWithPushRefs(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	node, source := f.Nodes[0], testcluster.NewWorkTree(t)
+	tip := source.CommitFile("a", nil)
+	requireDefault := func(name, expected string) {
+		t.Helper()
+		require.Equal(t, expected, decodeJSON[api.Repository](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+name, nil)).DefaultBranch)
+	}
+	node.CreateWithDefaults("team/app")
+	agent := node.WithToken(f.mintRestrictedToken("team/app", "refs/heads/agent/*"))
+	agent.Call("POST", "/v1/repos/team/app/commits", newCommitRequest("agent/commit", "", "a", "a"), nil)
+	source.RunGit("push", agent.GetRemote("team/app"), "main:agent/pushed")
+	source.RunGit("push", agent.GetRemote("team/app"), "main:refs/land/agent/landed")
+	agent.Call("PUT", "/v1/repos/team/app/refs/heads/agent/ref", api.RefRequest{Target: tip}, nil)
+	requireDefault("team/app", "main")
+	source.CommitFile("b", nil)
+	source.RunGit("push", node.GetRemote("team/app"), ":agent/ref", "main:agent/pushed")
+	requireDefault("team/app", "main")
+	source.RunGit("push", node.GetRemote("team/app"), "main:master")
+	requireDefault("team/app", "master")
+
+	node.CreateWithDefaults("team/landed")
+	source.RunGit("push", node.WithToken(f.mintRestrictedToken("team/landed", "refs/land/main")).GetRemote("team/landed"), "main:refs/land/main")
+	source.RunGit("push", node.GetRemote("team/landed"), "main:topic")
+	requireDefault("team/landed", "main")
+}

@@ -1,6 +1,7 @@
 package product
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -20,7 +21,12 @@ func TestPrune_namesOnlyTheForksThatHaveAMergedObject(t *testing.T) {
 	node.ForkRepository("team/base", "team/middle")
 	node.ForkRepository("team/middle", "team/unwritten")
 	tree.RunGit("push", node.GetRemote("team/middle"), "main:topic")
-	node.ForkRepository("team/middle", "team/older")
+	tree.RunGit("push", node.GetRemote("team/middle"), "main:deleted")
+	tree.RunGit("push", node.GetRemote("team/middle"), ":deleted") // Only a garbage mark pins this version.
+	for index := range 20 {
+		node.Call(http.MethodPut, fmt.Sprint("/v1/repos/team/middle/refs/tags/v", index), api.RefRequest{Target: start}, nil)
+		node.ForkRepository("team/middle", fmt.Sprint("team/older-", index))
+	}
 
 	// The secret is at first an own object of team/middle, of which its parent then gets a copy.
 	tree.CommitFile("secret", []byte("password"))

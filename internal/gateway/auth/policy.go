@@ -208,6 +208,7 @@ func (c *Claims) NewTargetFor(permission Permission, name string) shardapi.Targe
 // NewTarget returns the target for the repository name, with the claims that its owner checks.
 func (c *Claims) NewTarget(name string) shardapi.Target {
 	target := shardapi.Target{Name: name, TokenID: c.ID, TokenFamily: c.Family, TokenRepo: c.Repo, TokenLabel: c.Label, TokenExpiresAt: c.ExpiresAt}
+	target.HasPushRefs = c.PushRefs != nil
 	if c.coversSubject(name) {
 		return target
 	}

@@ -126,29 +126,28 @@ func (c *Catalog) ListPinnedSeqs(id model.RepoID, firstSeq uint64, limit int) (s
 	return seqs
 }
 
-// ListPinnedLineages returns the lineages that a repository had at seqs, up to the first one that none of its first rowCount pins records.
-func (c *Catalog) ListPinnedLineages(id model.RepoID, seqs []uint64, rowCount int) (lineages []model.Lineage) {
-	pins := map[uint64]*Pin{}
-	for _, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, id), "") {
+// GetPinnedLineages returns the versions of a repository that other holders than its garbage mark pin, each with the
+// lineage that the repository had then, or with nil if no pin records it. It returns nil beyond maxRowCount pins.
+func (c *Catalog) GetPinnedLineages(id model.RepoID, maxRowCount int) map[uint64]*model.Lineage {
+	lineages := map[uint64]*model.Lineage{}
+	for suffix, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, id), "") {
+		if maxRowCount--; maxRowCount < 0 {
+			return nil
+		}
+		if (PinKey{Fork: parseRepoID(suffix)}).GetKind() == GarbageReference || lineages[pin.Seq] != nil {
+			continue
+		}
 		// A direct or rebuilt pin has no lineage. That of any other ends with the pinned layer, unless that is empty.
-		ancestors := pin.Lineage.Ancestors
-		if last := len(ancestors) - 1; last >= 0 && (pin.Seq == 0 || ancestors[last].Repo == id && ancestors[last].Seq == pin.Seq) {
-			pins[pin.Seq] = pin
-		}
-		if rowCount--; rowCount == 0 {
-			break
-		}
-	}
-	for _, seq := range seqs {
-		pin := pins[seq]
-		if pin == nil {
-			break
-		}
 		lineage := pin.Lineage
-		if seq > 0 {
-			lineage.Ancestors = lineage.Ancestors[:len(lineage.Ancestors)-1]
+		switch last := len(lineage.Ancestors) - 1; {
+		case last >= 0 && pin.Seq == 0:
+			lineages[pin.Seq] = &lineage
+		case last >= 0 && lineage.Ancestors[last].Repo == id && lineage.Ancestors[last].Seq == pin.Seq:
+			lineage.Ancestors = lineage.Ancestors[:last]
+			lineages[pin.Seq] = &lineage
+		default:
+			lineages[pin.Seq] = nil
 		}
-		lineages = append(lineages, lineage)
 	}
 	return lineages
 }

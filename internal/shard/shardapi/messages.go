@@ -26,6 +26,8 @@ type Target struct {
 	TokenLabel string `msg:"l,omitempty"`
 	// TokenExpiresAt, in Unix milliseconds, bounds the duration of a push. It is 0 for the admin token.
 	TokenExpiresAt int64 `msg:"e,omitempty"`
+	// HasPushRefs is set if the token may change only some refs.
+	HasPushRefs bool `msg:"pr,omitempty"`
 	// TokenRepository is set if a repository token uses Name through a grant. It must be readable too.
 	TokenRepository *Target `msg:"h,omitempty"`
 	// IsAuxiliary leaves the call out of the repository's request rate. It is set for monitoring, and

@@ -5974,8 +5974,8 @@ func (z *ShardPosition) Msgsize() (s int) {
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.TokenFamily.IsZero() {
 		zb0001Len--
@@ -5989,21 +5989,25 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.TokenRepository == nil {
+	if z.HasPushRefs == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.IsAuxiliary == false {
+	if z.TokenRepository == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.AcceptsWait == false {
+	if z.IsAuxiliary == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Audit == nil {
+	if z.AcceptsWait == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -6054,6 +6058,11 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.TokenExpiresAt)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "pr"
+			o = append(o, 0xa2, 0x70, 0x72)
+			o = msgp.AppendBool(o, z.HasPushRefs)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
 			if z.TokenRepository == nil {
@@ -6066,17 +6075,17 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "x"
 			o = append(o, 0xa1, 0x78)
 			o = msgp.AppendBool(o, z.IsAuxiliary)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "w"
 			o = append(o, 0xa1, 0x77)
 			o = msgp.AppendBool(o, z.AcceptsWait)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			if z.Audit == nil {
@@ -6153,6 +6162,12 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TokenExpiresAt")
 				return
 			}
+		case "pr":
+			z.HasPushRefs, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasPushRefs")
+				return
+			}
 		case "h":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -6213,7 +6228,7 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Target) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 8 + z.TokenID.Msgsize() + 2 + z.TokenFamily.Msgsize() + 10 + z.TokenRepo.Msgsize() + 2 + msgp.StringPrefixSize + len(z.TokenLabel) + 2 + msgp.Int64Size + 2
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 8 + z.TokenID.Msgsize() + 2 + z.TokenFamily.Msgsize() + 10 + z.TokenRepo.Msgsize() + 2 + msgp.StringPrefixSize + len(z.TokenLabel) + 2 + msgp.Int64Size + 3 + msgp.BoolSize + 2
 	if z.TokenRepository == nil {
 		s += msgp.NilSize
 	} else {

@@ -26,16 +26,16 @@ func (d *effectBuilder) adoptFormat(ctx context.Context, mutation *actorapi.Muta
 	d.store = d.host.newStore(d.inherited, nil).WithAccount(budget.FromContext(ctx))
 }
 
-// adoptDefaultBranch makes a branch of accepted the default branch, if none was chosen.
-// Later mutations of the batch see the choice.
-func (d *effectBuilder) adoptDefaultBranch(accepted []layer.RefChange) {
+// adoptDefaultBranch makes a branch that accepted creates the default branch, if none was chosen. With keepsName
+// only the branch that is the default already qualifies. Later mutations of the batch see the choice.
+func (d *effectBuilder) adoptDefaultBranch(accepted []layer.RefChange, keepsName bool) {
 	if !d.state.Adoptions.Has(model.AdoptsBranch) {
 		return
 	}
 	var branches []string
 	for index := range accepted {
-		// The repository has no branch, so each change of one creates it.
-		if branch, isBranch := strings.CutPrefix(accepted[index].Entry.Ref.Name, protocol.BranchPrefix); isBranch {
+		branch, isBranch := strings.CutPrefix(accepted[index].Entry.Ref.Name, protocol.BranchPrefix)
+		if isBranch && accepted[index].Old.IsZero() && (!keepsName || branch == d.state.DefaultBranch) {
 			branches = append(branches, branch)
 		}
 	}

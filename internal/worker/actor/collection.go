@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"reflect"
 	"runtime"
 	"slices"
 	"sort"
@@ -85,16 +86,14 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	keepsInherited := plan.Lineage == nil
 	err = h.checkRewrite(ctx, committed, *cmp.Or(plan.Lineage, &inherited.lineage), plan.FirstPack, work.Pack, func(result *odb.Store) (bool, error) {
 		work.Collection.CopiedBytes = keptCopiedBytes + plan.MeasureCopiedBytes(store, result) - copiedBytes
-		if !keepsInherited && request.IsImmediate {
+		if !keepsInherited && (request.IsImmediate || len(request.PinnedVersions) > 0) {
 			if keepsInherited, err = input.KeepsInheritedObjects(ctx, plan, result); err != nil {
 				return false, err
 			}
-			for index := 0; !keepsInherited && index < len(request.PinnedLineages); index++ {
-				seq := request.PinnedSeqs[index]
-				if !h.keepsPinnedObjects(ctx, &stage.Repo, seq, request.PinnedLineages[index], input, plan, result) {
-					break
-				}
-				work.Collection.FirstSeq = seq + 1
+			if !keepsInherited {
+				work.Collection.FirstSeq = findFirstAffectedSeq(request, func(version actorapi.PinnedVersion) bool {
+					return version.Lineage == nil || !h.keepsPinnedObjects(ctx, &stage.Repo, version.Seq, *version.Lineage, input, plan, result)
+				})
 			}
 		}
 		return plan.IsComplete(ctx, store, result)
@@ -145,6 +144,34 @@ func (h *Host) openOwnLayer(ctx context.Context, state *model.RepoState, seq uin
 	}
 	packs, err := h.openPacks(ctx, own.Packs)
 	return own, odb.NewStore(state.Format, h.objects, packs), err
+}
+
+// findFirstAffectedSeq returns the seq that follows the last of request.PinnedVersions before the first affected one.
+//
+// Among consecutive versions with one lineage, each has the objects of the previous one, except those of a collection,
+// whose model.CollectedVersions has the earlier versions anyway. So a binary search applies, but not to restored versions.
+func findFirstAffectedSeq(request *actorapi.CollectionRequest, isAffected func(actorapi.PinnedVersion) bool) (firstSeq uint64) {
+	for versions := request.PinnedVersions; len(versions) > 0; {
+		candidates, count := versions[:1:1], 1
+		for index := 1; index < len(versions) && versions[0].Lineage != nil && (request.RestoredSeq == 0 || versions[0].Seq >= request.RestoredSeq); index++ {
+			if versions[index].Lineage == nil {
+				continue // A later version answers for it.
+			}
+			if !reflect.DeepEqual(versions[index].Lineage, versions[0].Lineage) {
+				break
+			}
+			candidates, count = append(candidates, versions[index]), index+1
+		}
+		index := sort.Search(len(candidates), func(index int) bool { return isAffected(candidates[index]) })
+		if index > 0 {
+			firstSeq = candidates[index-1].Seq + 1
+		}
+		if index < len(candidates) {
+			break
+		}
+		versions = versions[count:]
+	}
+	return firstSeq
 }
 
 // keepsPinnedObjects reports whether plan, whose store is result, neither removes nor hides an object that the version at seq

@@ -334,7 +334,7 @@ func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[strin
 		DependentCounts: []int{1, 2}[:min(len(r.state.Lineage.Ancestors), random.IntN(3))],
 	}
 	for _, seq := range r.pinnedSeqs {
-		request.PinnedLineages = append(request.PinnedLineages, r.pinned[seq].lineage)
+		request.PinnedVersions = append(request.PinnedVersions, actorapi.PinnedVersion{Seq: seq, Lineage: new(r.pinned[seq].lineage)})
 	}
 	commitLatePush, commitLateBatchPack := r.preparePush(true), r.prepareBatchPack(counts)
 	collection, pushCount := r.stageCollection(request), random.IntN(5)/2

@@ -216,7 +216,7 @@ func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, wor
 		d.nextOrdinal++
 	}
 	d.addRefChanges(accepted)
-	d.adoptDefaultBranch(accepted)
+	d.adoptDefaultBranch(accepted, p.mutation.KeepsDefaultBranch)
 	d.change.HasLFSUpload = d.change.HasLFSUpload || p.countsAsLFSUpload
 	return nil
 }

@@ -91,6 +91,8 @@ type Mutation struct {
 	AdmittedObjects []object.ID `msg:",omitempty"`
 	// RequiresNoRefs rejects the updates if the repository has a ref.
 	RequiresNoRefs bool `msg:",omitempty"`
+	// KeepsDefaultBranch lets no other branch become the default branch.
+	KeepsDefaultBranch bool `msg:",omitempty"`
 	// Pusher is nil for a compaction, and before cluster version 3.
 	Pusher *model.Pusher `msg:",omitempty"`
 	// Landing is nil for the push of a Git client.
@@ -212,12 +214,18 @@ type CollectionRequest struct {
 	DependentCounts []int
 	// PinnedSeqs is in ascending order.
 	PinnedSeqs []uint64
-	// PinnedLineages has the lineage of each of the first few PinnedSeqs. It is set only with IsImmediate.
-	PinnedLineages []model.Lineage `msg:",omitempty"`
+	// PinnedVersions has, in ascending order, the versions that forks may read. It is set only if the repository has ancestors.
+	PinnedVersions []PinnedVersion `msg:",omitempty"`
 	// RestoredSeq is the last version that a restore from a backup has written, or 0.
 	RestoredSeq uint64
 	// Time has certainly passed, in Unix milliseconds. The protections of LFS objects that ended by then do not apply.
 	Time int64
+}
+
+// PinnedVersion is a version of a repository. Lineage is nil if no pin records it.
+type PinnedVersion struct {
+	Seq     uint64
+	Lineage *model.Lineage
 }
 
 // MaxFormerTargets bounds an element of StageRequest.FormerTargets.

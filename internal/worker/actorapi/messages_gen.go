@@ -248,7 +248,7 @@ func (z *CollectionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	zb0001Len := uint32(8)
 	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
-	if z.PinnedLineages == nil {
+	if z.PinnedVersions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
@@ -279,14 +279,24 @@ func (z *CollectionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.PinnedSeqs[za0002])
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "PinnedLineages"
-			o = append(o, 0xae, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedLineages)))
-			for za0003 := range z.PinnedLineages {
-				o, err = z.PinnedLineages[za0003].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "PinnedLineages", za0003)
-					return
+			// string "PinnedVersions"
+			o = append(o, 0xae, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedVersions)))
+			for za0003 := range z.PinnedVersions {
+				// map header, size 2
+				// string "Seq"
+				o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x71)
+				o = msgp.AppendUint64(o, z.PinnedVersions[za0003].Seq)
+				// string "Lineage"
+				o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+				if z.PinnedVersions[za0003].Lineage == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.PinnedVersions[za0003].Lineage.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "PinnedVersions", za0003, "Lineage")
+						return
+					}
 				}
 			}
 		}
@@ -374,23 +384,63 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "PinnedLineages":
+		case "PinnedVersions":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PinnedLineages")
+				err = msgp.WrapError(err, "PinnedVersions")
 				return
 			}
-			if cap(z.PinnedLineages) >= int(zb0004) {
-				z.PinnedLineages = (z.PinnedLineages)[:zb0004]
+			if cap(z.PinnedVersions) >= int(zb0004) {
+				z.PinnedVersions = (z.PinnedVersions)[:zb0004]
 			} else {
-				z.PinnedLineages = make([]model.Lineage, zb0004)
+				z.PinnedVersions = make([]PinnedVersion, zb0004)
 			}
-			for za0003 := range z.PinnedLineages {
-				bts, err = z.PinnedLineages[za0003].UnmarshalMsg(bts)
+			for za0003 := range z.PinnedVersions {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PinnedLineages", za0003)
+					err = msgp.WrapError(err, "PinnedVersions", za0003)
 					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "PinnedVersions", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Seq":
+						z.PinnedVersions[za0003].Seq, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "PinnedVersions", za0003, "Seq")
+							return
+						}
+					case "Lineage":
+						if msgp.IsNil(bts) {
+							bts, err = msgp.ReadNilBytes(bts)
+							if err != nil {
+								return
+							}
+							z.PinnedVersions[za0003].Lineage = nil
+						} else {
+							if z.PinnedVersions[za0003].Lineage == nil {
+								z.PinnedVersions[za0003].Lineage = new(model.Lineage)
+							}
+							bts, err = z.PinnedVersions[za0003].Lineage.UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "PinnedVersions", za0003, "Lineage")
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "PinnedVersions", za0003)
+							return
+						}
+					}
 				}
 			}
 		case "RestoredSeq":
@@ -420,8 +470,13 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectionRequest) Msgsize() (s int) {
 	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 15 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 15 + msgp.ArrayHeaderSize
-	for za0003 := range z.PinnedLineages {
-		s += z.PinnedLineages[za0003].Msgsize()
+	for za0003 := range z.PinnedVersions {
+		s += 1 + 4 + msgp.Uint64Size + 8
+		if z.PinnedVersions[za0003].Lineage == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.PinnedVersions[za0003].Lineage.Msgsize()
+		}
 	}
 	s += 12 + msgp.Uint64Size + 5 + msgp.Int64Size
 	return
@@ -2326,8 +2381,8 @@ func (z *LoggedRowsRequest) Msgsize() (s int) {
 func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -2337,25 +2392,29 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Pusher == nil {
+	if z.KeepsDefaultBranch == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Landing == nil {
+	if z.Pusher == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Parent == nil {
+	if z.Landing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.LFS == nil {
+	if z.Parent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.LFSExtent == nil {
+	if z.LFS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.LFSExtent == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2396,6 +2455,11 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.RequiresNoRefs)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "KeepsDefaultBranch"
+			o = append(o, 0xb2, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x44, 0x65, 0x66, 0x61, 0x75, 0x6c, 0x74, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
+			o = msgp.AppendBool(o, z.KeepsDefaultBranch)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Pusher"
 			o = append(o, 0xa6, 0x50, 0x75, 0x73, 0x68, 0x65, 0x72)
 			if z.Pusher == nil {
@@ -2408,7 +2472,7 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Landing"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 			if z.Landing == nil {
@@ -2421,7 +2485,7 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Parent"
 			o = append(o, 0xa6, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
 			if z.Parent == nil {
@@ -2440,7 +2504,7 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Parent.SizeBytes)
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "LFS"
 			o = append(o, 0xa3, 0x4c, 0x46, 0x53)
 			if z.LFS == nil {
@@ -2453,7 +2517,7 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "LFSExtent"
 			o = append(o, 0xa9, 0x4c, 0x46, 0x53, 0x45, 0x78, 0x74, 0x65, 0x6e, 0x74)
 			if z.LFSExtent == nil {
@@ -2548,6 +2612,12 @@ func (z *Mutation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.RequiresNoRefs, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RequiresNoRefs")
+				return
+			}
+		case "KeepsDefaultBranch":
+			z.KeepsDefaultBranch, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepsDefaultBranch")
 				return
 			}
 		case "Pusher":
@@ -2698,7 +2768,7 @@ func (z *Mutation) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize + 7
+	s += 15 + msgp.BoolSize + 19 + msgp.BoolSize + 7
 	if z.Pusher == nil {
 		s += msgp.NilSize
 	} else {
@@ -2898,6 +2968,91 @@ func (z *Payload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Payload) Msgsize() (s int) {
 	s = 1 + 5 + msgp.BytesPrefixSize + len(z.Data)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PinnedVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Seq"
+	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.Seq)
+	// string "Lineage"
+	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	if z.Lineage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lineage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PinnedVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Seq":
+			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seq")
+				return
+			}
+		case "Lineage":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Lineage = nil
+			} else {
+				if z.Lineage == nil {
+					z.Lineage = new(model.Lineage)
+				}
+				bts, err = z.Lineage.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PinnedVersion) Msgsize() (s int) {
+	s = 1 + 4 + msgp.Uint64Size + 8
+	if z.Lineage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lineage.Msgsize()
+	}
 	return
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +27,8 @@ const (
 	// maxCollectionAttempts bounds the repetitions of a collection whose garbage a concurrent push has used.
 	maxCollectionAttempts = 3
 	housekeepingBatchSize = 16
+	// maxInspectedPins bounds the rows that a collection reads with the catalog locked.
+	maxInspectedPins = 20_000
 )
 
 // RunningCollection excludes other collections of its repository, and compactions of the packs that it reads.
@@ -222,12 +226,14 @@ func (l Leader) NewCollectionRequest(repository *model.Repository, ancestors for
 		request.RestoredSeq = repository.Origin.Restored.Seq
 	}
 	request.PinnedSeqs, err = l.Replica.ListPinnedSeqs(repository.State.ID)
-	if err == nil && isImmediate && len(repository.State.Lineage.Ancestors) > 0 {
-		// These bound the cost of a prune. The forks of later versions count as retaining.
-		const maxVersionCount, maxPinCount = 16, 4096
-		request.PinnedLineages, err = replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) []model.Lineage {
-			return c.ListPinnedLineages(repository.State.ID, request.PinnedSeqs[:min(len(request.PinnedSeqs), maxVersionCount)], maxPinCount)
+	if err == nil && len(request.PinnedSeqs) > 0 && len(repository.State.Lineage.Ancestors) > 0 {
+		var lineages map[uint64]*model.Lineage
+		lineages, err = replica.QueryCatalog(l.Replica, func(c *catalog.Catalog) map[uint64]*model.Lineage {
+			return c.GetPinnedLineages(repository.State.ID, maxInspectedPins)
 		})
+		for _, seq := range slices.Sorted(maps.Keys(lineages)) {
+			request.PinnedVersions = append(request.PinnedVersions, actorapi.PinnedVersion{Seq: seq, Lineage: lineages[seq]})
+		}
 	}
 	return request, err
 }

@@ -60,6 +60,7 @@ func (l Leader) submitPush(ctx context.Context, repository *model.Repository, wr
 	write.Mutation = actorapi.Mutation{
 		Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack,
 		AdmittedObjects: request.AdmittedObjects, RequiresNoRefs: request.RequiresNoRefs, Landing: request.Landing,
+		KeepsDefaultBranch: request.Target.HasPushRefs,
 	}
 	write.Mutation.Pusher = &model.Pusher{Token: request.Target.TokenID, Label: request.Target.TokenLabel}
 	defer write.recordStages(ctx, time.Now())
