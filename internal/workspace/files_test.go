@@ -91,21 +91,31 @@ func TestRestore_removesOnlyTheLocksOfAKilledRestore(t *testing.T) {
 
 func TestSave_noticesAWriteInTheSecondOfAnEarlierScan(t *testing.T) {
 	origin := startTest(t)
-	source := origin.clone("-c core.trustCtime=false")
-	// The wrapper writes the file before and after git hashes it, and then ends the scan in a later second.
-	const overwrite = `case "$*" in *"update-index --add"*) if mkdir .git/once 2> /dev/null; then
-		echo 1 > progress; "$GIT" "$@"; touch -r progress .git/time; echo 2 > progress; touch -r .git/time progress
-		touch -d '1 hour' "${GIT_INDEX_FILE:-$GIT_DIR/index}"; exit 0; fi; esac`
-	source.run("echo 0 > progress")
-	_, err := source.runSubprocess("save", overwrite)
+	source := origin.clone("")
+	// The file's time is not before the scan's start. The wrapper overwrites the file with an equal size and time after git
+	// has hashed it, and then makes the scan end in a later second.
+	source.run("echo 1 > progress; touch -d '10 minutes' progress .git/time")
+	_, err := source.runSubprocess("save", `case "$GIT_DIR $*" in *gitfleet-workspace*write-tree*) "$GIT" "$@"
+		if test "$("$GIT" ls-files progress)"; then
+			echo 2 > progress; touch -r .git/time progress; touch -d '1 hour' "${GIT_INDEX_FILE:-$GIT_DIR/index}"; fi
+		exit 0; esac`)
 	require.NoError(t, err)
-	require.Equal(t, "2", origin.run("git show "+source.save().Commit+":progress"))
-	// The date of the cache alone must suffice, for a write that follows the comparison of the file's versions.
-	source.run("echo 3 > progress; rm -r .git/once")
-	_, err = source.runSubprocess("save", `case "$*" in *write-tree*) case $GIT_INDEX_FILE in */scan*)
-		"$GIT" "$@"; touch -d '1 hour' "$GIT_INDEX_FILE"; exit 0; esac; esac`)
+	// A comparison of the change time would hide the fault whenever the write falls in a later second.
+	saved, err := source.runSubprocess("save", `case "$*" in *diff-files*)
+		exec "$GIT" -c core.trustCtime=false -c core.checkStat=minimal diff-files -z --name-only; esac`)
 	require.NoError(t, err)
-	source.run("touch .git/now; test ! .git/gitfleet-workspace/" + cacheFile + " -nt .git/now")
+	require.Equal(t, "2", origin.run("git show "+saved.Commit+":progress"))
+}
+
+func TestSave_uploadsNoCopyOfAnUnchangedCRLFFile(t *testing.T) {
+	origin := startTest(t)
+	source, target := origin.clone("-c core.autocrlf=true"), origin.clone("")
+	source.run(`printf 'a\r\na2\n' > a`)
+	source.save()
+	origin.run("if git cat-file -e " + source.run("git hash-object --no-filters c") + "; then exit 1; fi")
+	for range 2 {
+		target.requireRestore(source, true)
+	}
 }
 
 func TestSave_namesAFileThatKeepsChanging(t *testing.T) {

@@ -134,6 +134,7 @@ const (
 	kindPointer         = "lfs-pointer"     // The value is an encoded pointerFile.
 	kindBypassedFilter  = "bypassed-filter" // The value is the name of a filter whose files have their content.
 	kindUnsmudged       = "unsmudged"       // A file that a restore does not pass through its filter, such as an LFS pointer.
+	kindCRLF            = "crlf"            // A file that has CRLF in place of each LF of its blob.
 	kindOmitted         = "omitted"         // The value describes something that is not stored.
 )
 
@@ -160,7 +161,7 @@ func parseDetails(text string) (details, error) {
 		switch kind {
 		case kindConflict, kindIntentToAdd:
 			isValid = isWorkingTreePath(parseIndexEntry(value).path)
-		case kindSkipWorktree, kindAssumeUnchanged, kindUnsmudged:
+		case kindSkipWorktree, kindAssumeUnchanged, kindUnsmudged, kindCRLF:
 			isValid = isWorkingTreePath(value)
 		case kindPointer:
 			_, isValid = parsePointerFile(value)

@@ -255,7 +255,7 @@ func (r *restoration) apply() error {
 	}
 	for _, step := range []func() error{
 		func() error { return r.writeProtectionList(r.files.ignoredPaths) },
-		r.writeBoundary, r.quitOperations, r.moveObstacles, r.checkOut, r.applySmudgeFilters,
+		r.writeBoundary, r.quitOperations, r.moveObstacles, r.checkOut, r.expandFiles, r.applySmudgeFilters,
 		func() error { return r.writeRefs(r.refs, r.saved) },
 		func() error {
 			// The refresh only spares later commands the hashing. It fails if a required filter is not installed.

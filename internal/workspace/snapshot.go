@@ -223,6 +223,9 @@ func (s *snapshot) writeTrees(isSparse map[string]bool) (err error) {
 		case staged.mode == gitlinkMode:
 		case isFiltered[name] || s.withheldPaths[name] || hasPathOrParent(s.unreadablePaths, name) && !isSparse[name]:
 			changes = append(changes, staged)
+		case isRaw && raw.id != staged.id && staged.id == s.indexEntries[name].id && s.isExpandedBlob(name, staged.id):
+			s.details.add(kindCRLF, name)
+			changes = append(changes, staged)
 		case isRaw && isTracked && raw.mode != staged.mode: // core.fileMode or core.symlinks is false.
 			raw.mode = staged.mode
 			changes = append(changes, raw)

@@ -18,7 +18,8 @@ needs git's conversions.
 
 A second cache for converted files was not built: `text=auto` depends on the blob in the clone's index, and a sparse checkout has its
 attributes only there. So conversions run on a copy of that index, and each save reads the changed and untracked files that have a conversion
-or a filter again, as `git add` would. The unconverted bytes of an unchanged CRLF file are still uploaded once.
+or a filter again, as `git add` would. An unchanged file whose checkout has CRLF is stored as the blob of the index and a record, so that it uses no
+quota. Each save reads such files to verify that. Unchanged files with `ident` or an encoding are still uploaded once.
 
 `git lfs push` runs in every save where git-lfs is installed. Every test for skipping it would be another guess.
 
