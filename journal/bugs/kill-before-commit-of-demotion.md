@@ -8,3 +8,7 @@ record of that commit is written afterwards. A restarted replica without the rec
 missing is inferred from this code; the disks were not inspected.
 
 This test and the proxy's test of banned nodes now make one acknowledged write before the kill, as the other tests of demotions did already.
+
+A later, independent review confirmed the cause with `TestDemotion_outlastsARestartOnceOneVoterHasStoredItsCommit`. Without that one record on both disks, the group waits
+for the demoted voter and resumes when it returns. With the record on either disk, it elects a leader. The wait is the stale-disk rule, which a kill a moment earlier
+would have required as well. The write only completes the set-up of the two tests, whose assertions are unchanged, so it stays.

@@ -50,3 +50,27 @@ func TestDemotion_endsWithinASecondAtTheDefaultShardCount(t *testing.T) {
 	}
 	require.Equal(t, ledGroupCount, countLedGroups(2))
 }
+
+// The status shows a demotion one sync before a restart can rely on it. One stored record of its commit is enough.
+func TestDemotion_outlastsARestartOnceOneVoterHasStoredItsCommit(t *testing.T) {
+	for storedCount := range 3 {
+		g, leader, second, lost := startThreeVoters(t)
+		remaining := []*testNode{leader, second}
+		g.blockLinks(lost, remaining...)
+		leader.changeRole(AddLearner, lost).requireSuccess()
+		g.runUntil(func() bool { return len(second.GetStatus().Voters) == 2 }, remaining...)
+		for index, n := range remaining {
+			disk := n.copyDisk()
+			if index >= storedCount {
+				last := disk.records[len(disk.records)-1]
+				require.EqualValues(t, recordState, last.data[0])
+				disk.records, disk.endOffset = disk.records[:len(disk.records)-1], last.location.Offset
+			}
+			n.restartWithDisk(disk)
+		}
+		g.runTicks(2*longTicks, remaining...)
+		require.Equal(t, storedCount > 0, findServingLeader(remaining) != nil, "%d voters have stored the commit", storedCount)
+		g.unblockLinks()
+		g.runUntil(func() bool { return findServingLeader(g.nodes) != nil })
+	}
+}
