@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -57,16 +58,52 @@ func (d *dataLoss) pruneLastCommit(name, tip, previous string) int {
 	return result.RetainingForks
 }
 
-func TestForceRecover_keepsCountingAForkWithCopiedObjects(t *testing.T) {
-	d := startDataLoss(t)
-	// The fork can release its parent only while all three replicas of its shard are running.
-	var otherShard model.ShardID
-	for shard := model.ShardID(2); otherShard == 0; shard++ {
-		require.LessOrEqual(t, int(shard), lossShardCount)
+// findShardWithoutSurvivor returns a shard that keeps three replicas during dropWrites, which a fork needs to release its parent.
+func (d *dataLoss) findShardWithoutSurvivor() model.ShardID {
+	for shard := model.ShardID(2); ; shard++ {
+		require.LessOrEqual(d.t, int(shard), lossShardCount)
 		if !slices.Contains(d.gateway.GetPlacement(d.createRepository("other", shard)).Replicas, d.survivor.ID) {
-			otherShard = shard
+			return shard
 		}
 	}
+}
+
+// releaseParent purges parent, and waits until its only fork no longer pins it.
+func (d *dataLoss) releaseParent(parent, fork string) {
+	d.gateway.DeleteRepository(parent)
+	d.gateway.Call(http.MethodPost, "/v1/repos/"+fork+"/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, nil)
+	testcluster.WaitUntil(d.t, func() error {
+		var namespace api.NamespaceUsage
+		if d.gateway.Call(http.MethodGet, "/v1/namespaces/data", nil, &namespace); namespace.DeletedAncestors.RepoCount > 0 {
+			return fmt.Errorf("%s is not released", parent)
+		}
+		return nil
+	})
+}
+
+func TestForceRecover_knownIssueUnlinksTheTokensBehindAReleasedFork(t *testing.T) {
+	d := startDataLoss(t)
+	otherShard := d.findShardWithoutSurvivor()
+	issuer := d.gateway.CreateRepository(findName("issuer", d.rolledBackShard, lossShardCount))
+	d.pushCommit(issuer.Name, 100)
+	var grandchild api.Repository
+	d.dropWrites(func() {
+		released := d.forkWithToken(issuer, "released", otherShard)
+		grandchild = d.forkWithToken(released, "grandchild", otherShard)
+		d.releaseParent(released.Name, grandchild.Name)
+	})
+	d.recoverAllShards()
+	d.waitForRebuiltRows()
+	d.gateway.Call(http.MethodDelete, "/v1/tokens/"+issuer.ID, nil, nil)
+	code := d.getTokenStatus(grandchild)
+	knownbug.ExpectFailure(t, "a revocation misses a token whose issuer was created and purged among dropped writes", func(t require.TestingT) {
+		require.Equal(t, http.StatusUnauthorized, code)
+	})
+}
+
+func TestForceRecover_keepsCountingAForkWithCopiedObjects(t *testing.T) {
+	d := startDataLoss(t)
+	otherShard := d.findShardWithoutSurvivor()
 	baseline := d.createRepository("baseline", d.rolledBackShard)
 	parent := d.forkRepository(baseline, "parent", otherShard)
 	firstCommit, secretCommit := d.pushCommit(baseline, 100), d.commitFiles(baseline, 1, 100)
@@ -74,17 +111,7 @@ func TestForceRecover_keepsCountingAForkWithCopiedObjects(t *testing.T) {
 	d.commitFiles(parent, 1, 900_000)
 	fork := findName("fork", otherShard, lossShardCount)
 	d.gateway.Call(http.MethodPost, "/v1/repos/"+parent+"/forks", api.ForkRequest{Name: fork, Commit: secretCommit}, nil)
-	d.dropWrites(func() {
-		d.gateway.DeleteRepository(parent)
-		d.gateway.Call(http.MethodPost, "/v1/repos/"+fork+"/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, nil)
-		testcluster.WaitUntil(t, func() error {
-			var namespace api.NamespaceUsage
-			if d.gateway.Call(http.MethodGet, "/v1/namespaces/data", nil, &namespace); namespace.DeletedAncestors.RepoCount > 0 {
-				return fmt.Errorf("%s is not released", parent)
-			}
-			return nil
-		})
-	})
+	d.dropWrites(func() { d.releaseParent(parent, fork) })
 	d.recoverAllShards()
 	d.waitForRebuiltRows()
 	d.verifyClone(fork, secretCommit)

@@ -2,7 +2,9 @@ package placement
 
 import (
 	"context"
+	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -119,6 +121,20 @@ func TestService_RemoveNode_storesTheMapBeforeItReturns(t *testing.T) {
 	require.Eventually(t, func() bool { return len(gateway.getMap().ListMembers()) == len(services)+2 }, time.Minute, time.Millisecond)
 	require.NoError(t, joined.Close())
 	joined.Network.Close()
+	for _, s := range services { // Only the gateway can store a map.
+		require.Eventually(t, func() bool { return os.Mkdir(s.Directory.getCachePath()+".tmp", 0o700) == nil }, time.Minute, time.Millisecond)
+	}
+	var err error
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err = gateway.RemoveNode(ctx, "joined")
+		return err == nil || strings.Contains(err.Error(), "no second node")
+	}, time.Minute, 10*time.Millisecond)
+	require.Error(t, err, "the gateway can lose its disk")
+	for _, s := range services {
+		require.NoError(t, os.Remove(s.Directory.getCachePath()+".tmp"))
+	}
 	require.Eventually(t, func() bool { return gateway.RemoveNode(t.Context(), "joined") == nil }, time.Minute, 10*time.Millisecond)
 
 	hasStoredRemoval := func(s *Service) bool {
@@ -127,5 +143,5 @@ func TestService_RemoveNode_storesTheMapBeforeItReturns(t *testing.T) {
 		return !slices.Contains(stored.Map.ListMembers(), joined.self)
 	}
 	require.True(t, hasStoredRemoval(gateway))
-	require.True(t, slices.ContainsFunc(services, hasStoredRemoval), "the gateway can lose its disk")
+	require.True(t, slices.ContainsFunc(services, hasStoredRemoval))
 }
