@@ -12,4 +12,5 @@
   the last phase. Revoking them during the claims would deadlock two recovered shards.
 - **Tests:** `TestForceRecover_keepsDerivedTokensRevocable`, `TestForceRecover_keepsCountingAForkWithCopiedObjects`.
 - **Cost:** One log entry for each fork that a repository token of a recovered shard has made in the last year, and a row for that long. Those revocations get 503 while any shard has no leader after a recovery.
-- **Not rebuilt:** The counts of `max_forks`, because a live fork's record no longer has its charge. A fork that was created, purged and released among the dropped writes has no record, so its children's tokens lose their link.
+- **Not rebuilt:** The counts of `max_forks`, because a live fork's record no longer has its charge. A fork that was created, purged and released among the dropped writes has no record, so its children's tokens lose their link
+  (`TestForceRecover_knownIssueUnlinksTheTokensBehindAReleasedFork`). A fix needs each record to store its whole chain of issuers, which is a new format.
