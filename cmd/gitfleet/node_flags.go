@@ -21,11 +21,8 @@ func newByteSize(target *int64, defaultValue int64) *byteSize {
 
 func (b *byteSize) Set(text string) error {
 	var value byteCount
-	if err := value.Set(text); err != nil {
-		return err
-	}
-	if value < humanize.MiByte {
-		return errors.New("expected a size of at least 1MiB, such as 512MiB or 10GB")
+	if err := value.Set(text); err != nil || value < humanize.MiByte {
+		return errors.New("expected a size of at least 1MiB without commas, such as 512MiB or 10GB")
 	}
 	*b = byteSize(value)
 	return nil
