@@ -6,3 +6,6 @@ const (
 	BackupCommandVersion   = 6
 	BackupVersionParameter = "version"
 )
+
+// DescribeClusterOperation is the operation of /v1/backup whose response is a Cluster in JSON, with only ID and ClusterVersion.
+const DescribeClusterOperation = "describe-cluster"

@@ -536,7 +536,7 @@ paths:
         - name: operation
           in: path
           required: true
-          schema: { type: string, enum: [list-records, export-layer, read-extent, begin-import, import-step, finish-import, release-import, list-revocations, restore-revocations, describe-ancestor, link-fork] }
+          schema: { type: string, enum: [list-records, export-layer, read-extent, begin-import, import-step, finish-import, release-import, list-revocations, restore-revocations, describe-ancestor, describe-cluster, link-fork] }
       requestBody:
         content: { application/vnd.gitfleet.backup.v1: { schema: { type: string, format: binary } } }
       responses:

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -34,4 +35,16 @@ func (c *Client) CallBackupOperation(ctx context.Context, operation string, mess
 		return err
 	})
 	return output, err
+}
+
+// DescribeBackupCluster returns at least the id and the version of the cluster, for `gitfleet backup`.
+func (c *Client) DescribeBackupCluster(ctx context.Context) (*api.Cluster, error) {
+	response, err := c.CallBackupOperation(ctx, api.DescribeClusterOperation, nil, nil)
+	if GetCode(err) == CodeInvalid { // Release 0.5 and earlier ones lack the operation.
+		return c.GetCluster(ctx)
+	} else if err != nil {
+		return nil, err
+	}
+	cluster := new(api.Cluster)
+	return cluster, json.Unmarshal(response, cluster)
 }

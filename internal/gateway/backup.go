@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"io"
 	"mime"
 	"net/http"
@@ -37,6 +38,8 @@ var backupHandlers = map[string]func(*backupCall) ([]byte, error){
 	backupapi.ListOperation: (*backupCall).listRecords,
 	backupapi.ReadOperation: (*backupCall).readExtent,
 	backupapi.StepOperation: (*backupCall).importStep,
+
+	api.DescribeClusterOperation: (*backupCall).describeCluster,
 
 	backupapi.ListRevocationsOperation:    (*backupCall).listRevocations,
 	backupapi.RestoreRevocationsOperation: (*backupCall).restoreRevocations,
@@ -173,6 +176,15 @@ func (c *backupCall) validateLink(request *backupapi.LinkCall) error {
 	c.input = map[string]string{"id": request.Fork.String(), "parent_id": request.Parent.String()}
 	request.Audit = c.newAuditRecord("") // The catalog sets the namespace.
 	return c.checkShard(request.Parent.Shard())
+}
+
+// describeCluster asks the placement leader, because this node may learn of a rise later than the owner of a shard.
+func (c *backupCall) describeCluster() ([]byte, error) {
+	cluster, err := c.server.config.Cluster.GetStatus(c.ctx)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(&api.Cluster{ID: cluster.ID, ClusterVersion: cluster.ClusterVersion})
 }
 
 func (c *backupCall) listRecords() ([]byte, error) {

@@ -17,6 +17,7 @@ settings in one case and LFS objects in another.
   A salvage takes the highest of the disk and of the backups that may supply ancestors.
 - A gateway refuses a command that declares less than the gateway's own release, for imports too: an old command also drops fields of an old manifest.
   Comparing with the cluster version instead would race with the rise. The declaration is a parameter of `Content-Type`, which old gateways ignore.
+- The command first read `GET /v1/cluster`, which broke behind a proxy that passes only `/v1/backup`. It now has an operation for that, and uses the other only for older nodes.
 - The refusal is 403. A first plan had 400, but released commands read that as "this cluster lacks the operation", and behind a balancer with mixed nodes they would have omitted revocations silently.
 
 **Cost.** Scheduled backups fail until their binary is replaced. A backup of an earlier command needs a target of version 5, or that command. Each `create` and `restore` asks once for the cluster's status.

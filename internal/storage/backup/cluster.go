@@ -30,7 +30,7 @@ const (
 // Cluster is implemented by *client.Client.
 type Cluster interface {
 	CallBackupOperation(ctx context.Context, operation string, message []byte, openFiles func() io.Reader) ([]byte, error)
-	GetCluster(ctx context.Context) (*api.Cluster, error)
+	DescribeBackupCluster(ctx context.Context) (*api.Cluster, error)
 }
 
 // LogFunc receives progress messages and warnings. Calls may be concurrent.
@@ -81,7 +81,7 @@ func callWithRetries(ctx context.Context, cluster Cluster, operation string, req
 func getClusterStatus(ctx context.Context, cluster Cluster) (*api.Cluster, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return cluster.GetCluster(ctx)
+	return cluster.DescribeBackupCluster(ctx)
 }
 
 // recordScanner reads the live repositories with a prefix, in name order.

@@ -85,7 +85,7 @@ func (c *modelCluster) CallBackupOperation(ctx context.Context, operation string
 	return nil, ctx.Err()
 }
 
-func (c *modelCluster) GetCluster(context.Context) (*api.Cluster, error) {
+func (c *modelCluster) DescribeBackupCluster(context.Context) (*api.Cluster, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return &api.Cluster{ID: fmt.Sprintf("%p", c), ClusterVersion: int(cmp.Or(c.version, model.SupportedClusterVersion))}, nil

@@ -44,7 +44,7 @@ type diskCluster struct {
 	version model.ClusterVersion
 }
 
-func (d diskCluster) GetCluster(context.Context) (*api.Cluster, error) {
+func (d diskCluster) DescribeBackupCluster(context.Context) (*api.Cluster, error) {
 	return &api.Cluster{ClusterVersion: int(d.version)}, nil
 }
 
