@@ -83,7 +83,7 @@ func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
 
 func TestFleet_reportsThreeWindows(t *testing.T) {
 	t.Parallel()
-	arguments := "fleet --nodes=4 --cluster-shards=64 --server-cpus= --sessions=8 --clients=4 --warmup=0s --duration=1s --open-loop-duration=1s --kill-duration=2s"
+	arguments := "fleet --nodes=4 --server-cpus= --sessions=8 --clients=4 --warmup=0s --duration=1s --open-loop-duration=1s --kill-duration=2s"
 	output, reports := runScenario(t, arguments, testcluster.GetExecutable(t)+"+tls")
 	require.Len(t, reports, 3)
 	require.Contains(t, output, "while n3 is killed")
@@ -104,7 +104,7 @@ func TestSlowNode_reportsEveryPhase(t *testing.T) {
 
 func TestMixed_reportsEveryKindOfLoad(t *testing.T) {
 	t.Parallel()
-	arguments := "mixed --nodes=3 --cluster-shards=48 --server-cpus= --sessions=8 --clients=4 --warmup=0s --duration=500ms --scale=0.001 --forks=4 --burst-duration=1s --clone-clients=2 --writers=2"
+	arguments := "mixed --nodes=3 --server-cpus= --sessions=8 --clients=4 --warmup=0s --duration=500ms --scale=0.001 --forks=4 --burst-duration=1s --clone-clients=2 --writers=2"
 	output, reports := runScenario(t, arguments, testcluster.GetExecutable(t)+"+tls", "--dataset-dir", t.TempDir())
 	require.Contains(t, output, "0 refused, 0 failed")
 	operations := reports[1].Operations
