@@ -176,7 +176,10 @@ func TestPlanMoves_thousandNodesNeedFewMoves(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	m := NewMap("test", createNodes(0, 999, 3), 16000)
 	requireBalanced(t, m)
-	require.Empty(t, PlanMoves(m, testMaxMoves, nil))
+	for _, shard := range PlanMoves(m, testMaxMoves, nil) {
+		require.Equal(t, model.SystemShard, shard.ID, "only the system shard grows, to five voters")
+	}
+	m, _ = runPlanner(t, m)
 
 	m, moveCount := runPlanner(t, updateNodes(m, createNodes(999, 1, 3)...))
 	requireBalanced(t, m)
