@@ -268,6 +268,7 @@ func TestLock_excludesTheOtherKindUntilItsHolderHasStopped(t *testing.T) {
 }
 
 func TestCreate_omitsNothingAfterAnOutageThatEndsAtAnyCall(t *testing.T) {
+	createBackup(t, newFilledCluster(1), newMemoryStore(), false) // The shared codecs must not create their channels in a bubble.
 	for outageCalls := 1; outageCalls <= 2*maxAttempts; outageCalls++ {
 		synctest.Test(t, func(t *testing.T) {
 			cluster, remainingCalls := newFilledCluster(1), outageCalls
