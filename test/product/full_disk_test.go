@@ -73,8 +73,8 @@ func TestSmallPushesContinueWhileDisksRefuseLargeOnes(t *testing.T) {
 	f, setFailpoint := startFixtureWithDiskLimit(t)
 	_, tip := f.createWithReadme("team/app")
 	setFailpoint(failpoint.ScarceDiskSpace)
-	for index := range uint64(300) { // Their inline packs exceed the 12 MiB at which pushes wait for a compaction.
-		content := base64.StdEncoding.EncodeToString(testcluster.GenerateBytes(index, 56<<10))
+	for index := range uint64(320) { // Their inline packs exceed the 12 MiB at which pushes wait for a compaction.
+		content := base64.StdEncoding.EncodeToString(testcluster.GenerateBytes(index, 44<<10))
 		tip = f.createCommit("team/app", newCommitRequest("main", tip, "data", content))
 	}
 }
