@@ -32,6 +32,8 @@ func TestFullDisksAllowEveryStepThatFreesSpace(t *testing.T) {
 	const path = "/v1/repos/team/app"
 	repository, keptTip := f.createWithLargePack("team/app")
 	workTree := testcluster.CloneWorkTree(t, repository.GetAuthenticatedRemote())
+	workTree.CommitFile("kept", testcluster.GenerateBytes(3, 4<<20)) // The collection has to write a file.
+	workTree.RunGit("push")
 	droppedTip := workTree.CommitFile("dropped", testcluster.GenerateBytes(2, 2<<20))
 	workTree.RunGit("push", "origin", "HEAD:refs/heads/first", "HEAD:refs/heads/second")
 	f.createWithLargePack("other/deleted")

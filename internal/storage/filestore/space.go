@@ -31,6 +31,7 @@ func (s *Store) GetDisk() *diskspace.Monitor { return s.space.disk }
 
 // SetStageWatermark lets the workers write the extents of stage down to minFreeBytes, until the result is called.
 func (s *Store) SetStageWatermark(stage model.UploadID, minFreeBytes int64) (reset func()) {
+	stage.Nonce = 0 // The ids of its extents do not reveal it.
 	s.space.stageWatermarks.Store(stage, minFreeBytes)
 	return func() { s.space.stageWatermarks.Delete(stage) }
 }
