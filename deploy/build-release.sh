@@ -1,5 +1,6 @@
 #!/bin/sh
 # Builds OUTPUT_DIRECTORY/gitfleet-VERSION-linux-ARCH.tar.gz and its checksum, and prints its path.
+# The archive has the binary and every tracked file, because the manual links to the clients, the journal and the source.
 # SQLite needs cgo, so the binary needs the build machine's version of glibc or a later one.
 #
 # Usage: deploy/build-release.sh [OUTPUT_DIRECTORY]    (default: dist)
@@ -14,7 +15,7 @@ name=gitfleet-$version-linux-$(go env GOARCH)
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 go build -trimpath -ldflags "-X main.version=$version" -o "$staging_directory/$name/gitfleet" ./cmd/gitfleet
-cp -R LICENSE README.md deploy docs "$staging_directory/$name/"
+git ls-files -z | xargs -0 cp --parents --no-dereference --target-directory="$staging_directory/$name"
 
 cd "$output_directory"
 tar -C "$staging_directory" --owner=0 --group=0 --sort=name -czf "$name.tar.gz" "$name"
