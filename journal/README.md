@@ -240,6 +240,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Commands gave up after a node that was cut off from its peers](bugs/client-isolated-first-node.md)
 - [The Go client dropped a key, replaced bytes and skipped URLs](bugs/client-key-text-and-silent-node.md)
 - [The clients stayed on a faulty URL, or returned to it](bugs/clients-stay-on-faulty-url.md)
+- [With one wrong clock and no third node, the cluster's time widens without bound](bugs/clock-range-widens.md)
 - [A collection removed the fork point](bugs/collected-fork-point.md)
 - [`retaining_fork_names` named forks without a removed object](bugs/collected-gaps.md)
 - [`repo gc` waited forever for a paused node](bugs/collection-on-paused-node.md)
@@ -271,6 +272,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The dirty pages of a checkpoint filled its worker's cgroup](bugs/dirty-checkpoint-pages.md)
 - [A transient disk error gave a push 500](bugs/disk-error-status.md)
 - [A node that was down kept a shard from adding another](bugs/down-node-delays-learner.md)
+- [A drained node receives no repair, even as the only destination](bugs/drain-blocks-repair.md)
 - [The drain of a node that could not store extents did not end](bugs/drain-of-failing-extent-store.md)
 - [Dropped nodes that have removed the survivor keep serving](bugs/dropped-nodes-with-own-placement-leader.md)
 - [Expired events ended the retention of a commit](bugs/dropped-targets.md)
@@ -371,6 +373,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An update from the parent lost LFS objects of a fork](bugs/lfs-update-from-parent.md)
 - [One namespace's backlog in the limiter took all connections of a node](bugs/limiter-waiters-take-connections.md)
 - [`compare` called text files binary during an upgrade](bugs/line-counts-during-upgrade.md)
+- [A node that loses large packets is never routed around](bugs/link-drops-large-packets.md)
 - [One long branch name broke every pull](bugs/long-ref-component.md)
 - [A node could exit without its fatal message](bugs/lost-fatal-message.md)
 - [A restore test sometimes destroyed every copy of its fork](bugs/lost-shard-test-precondition.md)
@@ -379,6 +382,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [With under 1 GiB free, a repository soon refused all writes](bugs/low-disk-blocked-compaction.md)
 - [One low disk ended the restore windows of its shards](bugs/low-disk-restore-windows.md)
 - [A replica with a low disk repeated its snapshot without end](bugs/low-disk-snapshot-loop.md)
+- [The manual promised an impossible repair, and the release archive had broken links](bugs/manual-contradicted-the-product.md)
 - [The map of a lost recovery replaced the running one](bugs/map-of-lost-recovery.md)
 - [A request above a worker's memory invited retries](bugs/memory-limit-status.md)
 - [A squash or rebase from a fork always got 503 on a slow disk](bugs/merge-before-installation.md)
@@ -453,6 +457,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A refused request was applied](bugs/refusal-after-commit.md)
 - [Gateways refused requests while a node returned](bugs/refusals-during-return.md)
 - [A creation got 401, but was applied without an audit record](bugs/refused-creation-applied.md)
+- [A refused fork consumes its idempotency key](bugs/refused-fork-consumes-key.md)
 - [A rejected push let a copy apply after a change of owner](bugs/rejected-push-advertisement.md)
 - [Relays lengthen the handshake queue of a slow node](bugs/relays-lengthen-handshake-queue.md)
 - [The backup command of 5c1499f omits what cluster version 4 adds](bugs/released-backup-command.md)
@@ -539,6 +544,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A repeated ref update gets an unknown outcome beside another push of its token](bugs/shared-token-repetition.md)
 - [A delta of 2 bytes made a repository unclonable](bugs/short-delta.md)
 - [Silent connections delayed every push](bugs/silent-connections-delay.md)
+- [One slow clock dates events early, and the feed drops them](bugs/slow-clock-dates-events.md)
 - [Paced demotions left most shards exposed to a second crash](bugs/slow-demotions.md)
 - [A slow node declared its connections faulty during a repair](bugs/slow-handshakes-are-no-fault.md)
 - [A drain onto a node with very slow syncs stalls under steady writes](bugs/slow-learner-never-caught-up.md)

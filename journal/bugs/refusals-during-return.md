@@ -41,3 +41,9 @@ the activation of actors after a transfer, and Pebble's compactions. The next st
 - 1.5% is one shard in 64, which suggested a shard without a leader. The benchmark did not print its errors; it now prints the first of each phase.
 - Goroutines that wait for discards were expected to hold all of the runtime's processors. In a test program, 8 of them on 4 processors
   left the median of a loopback round trip at 0.07 ms.
+
+## A probable mechanism
+
+An independent model-run test of the limits got about 5,000 refusals at half load without any fault, in 3 of 3 runs, while nodes checkpointed 40,000 to 50,000 new forks.
+`writeDurably` calls `fdatasync` for each database in the node's process, and those short calls keep their Go processors. The limiter takes the scheduling delay for saturation.
+A build that released the processor had no refusal in one run. That test did not reproduce the refusals during a return, so the link is an inference. The bug is open.
