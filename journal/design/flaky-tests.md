@@ -111,3 +111,22 @@ Its error body now has the `reason`, and only `overloaded` is exempt.
 
 The three tests of `placement` and the chunk cache's fan-out test of the first table each passed 15 of 15 runs with `MinTimeout` and the race detector,
 on six cores that two packages with clusters shared.
+
+## A review of the loosened tests
+
+Someone who had written none of these changes compared each with the test before it.
+
+| Change | Verdict |
+| --- | --- |
+| The fleet and mixed benchmarks' tests had 64 and 48 shards | Weaker: they no longer ran the default of 8,192. Restored; 3 of 3 runs passed on four shared cores |
+| The batch example's test had 4 tasks | Weaker: no two tasks shared a commit. It has 6 again |
+| A relay test waited 60 s for a handler | Weaker. It waits 30 s again; the whole test took 9 s |
+| `maxArrivalDelay` is an hour in the tests of `bench` | Kept. The limit measured the machine and stock git. Every request is now sent and must succeed |
+| The fault harness excuses an LFS 429 | Kept. It needs the reason `overloaded`, for which Git requests were excused already |
+| It excuses a repeated probe | Kept. The checker requires another probe of the same commit, and reports a violation otherwise |
+| The proxies' test excuses a 504 | Kept. It covers only a REST commit whose repetition got 409, and the checker still bounds its effect |
+| Two tests write once before a kill | Kept, and [the cause is confirmed](../bugs/kill-before-commit-of-demotion.md) |
+
+When rolling upgrades moved to release 0.5, the tests of gates for release 0.4 were rightly deleted. But landings, first pushes, restores and several reads then ran in no
+mixed cluster, and the list of formats to refuse before the rise was empty. `TestScenario_requestsWorkBetweenBothReleases` and
+`TestUpgrade_storesAPublishedAuditReservationOnlyFromVersion6` cover those again. Both passed without a change of the product.
