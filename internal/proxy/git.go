@@ -91,6 +91,7 @@ func (p *proxy) serveGit(writer http.ResponseWriter, request *http.Request, oper
 	c.relay.closesConnection = operation == smarthttp.Push || operation == smarthttp.AdvertisePush
 	c.head.HasPackCache = operation == smarthttp.Fetch && p.packs != nil
 	c.head.MayBeResent = c.relay.closesConnection && mayResendPush(request)
+	c.head.UsesStamps = operation == smarthttp.AdvertisePush && !c.head.MayBeResent
 	c.head.StartsCommand, started.key = operation == smarthttp.Fetch && started.key == key, 0
 	if operation == smarthttp.Push {
 		defer c.startTicketRequest()()
@@ -109,7 +110,7 @@ func (p *proxy) serveGit(writer http.ResponseWriter, request *http.Request, oper
 	switch response := &c.relay; {
 	case response.head.StatusCode != http.StatusOK:
 	case operation == smarthttp.AdvertisePush:
-		p.pushLog.addAdvertisement(key)
+		p.pushLog.addAdvertisement(key, response.head.Advertisement)
 	case c.head.StartsCommand:
 		p.capabilities.addEntry(key, started.capabilities)
 	case mayReuse && findField(response.head, tunnel.ReusableField) != "" && response.held.file == nil && response.sentHead == nil:

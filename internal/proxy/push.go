@@ -17,9 +17,13 @@ import (
 
 func (c *call) forwardPush(key clientKey) {
 	c.relay.isPush = true
-	if !c.head.MayBeResent && isGitClient(c.request) && !c.pushLog.addPush(key, &c.body) {
-		c.sendUnknownOutcome(errResentPush)
-		return
+	if !c.head.MayBeResent && isGitClient(c.request) {
+		advertisement, isAdmitted := c.pushLog.addPush(key, &c.body)
+		if !isAdmitted {
+			c.sendUnknownOutcome(errResentPush)
+			return
+		}
+		c.head.UsesStamps, c.head.Advertisement = advertisement != nil, advertisement
 	}
 	for {
 		result, err := c.transmitPush()

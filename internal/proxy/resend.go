@@ -13,6 +13,7 @@ import (
 
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/proxy/tunnel"
 )
 
 // A push can also be duplicated before it reaches the proxy.
@@ -20,6 +21,7 @@ import (
 //   - Git resends one only if a reused connection closes, so each response to a push or its advertisement closes the connection.
 //   - JGit resends on any connection, and an HTTP proxy in front hides the close. The cluster's stamps cover both: see package pushdedup.
 //   - An HTTP proxy that adds no header cannot be recognized. Against it, a push needs an advertisement after the last identical push.
+//     The cluster then checks its stamp, as if it had followed that advertisement on a direct connection.
 
 const (
 	// maxPushLogLength is the number of remembered pairs of a repository and a token.
@@ -44,34 +46,41 @@ func isGitClient(request *http.Request) bool {
 // no entry, because a pre-push hook can run for many minutes between an advertisement and its push.
 type pushLog struct {
 	mutex  sync.Mutex
-	pushes *simplelru.LRU[clientKey, []uint64]
+	pushes *simplelru.LRU[clientKey, advertisedPushes]
+}
+
+type advertisedPushes struct {
+	// advertisement is nil if its node was of release 0.5, or its client could resend.
+	advertisement *tunnel.PushAdvertisement
+	hashes        []uint64
 }
 
 func newPushLog() *pushLog {
-	pushes, _ := simplelru.NewLRU[clientKey, []uint64](maxPushLogLength, nil) // It fails only for a size below 1.
+	pushes, _ := simplelru.NewLRU[clientKey, advertisedPushes](maxPushLogLength, nil) // It fails only for a size below 1.
 	return &pushLog{pushes: pushes}
 }
 
-func (l *pushLog) addAdvertisement(key clientKey) {
+func (l *pushLog) addAdvertisement(key clientKey, advertisement *tunnel.PushAdvertisement) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.pushes.Add(key, nil)
+	l.pushes.Add(key, advertisedPushes{advertisement: advertisement})
 }
 
-// addPush reports whether the push in body may be forwarded. Its start and size stand for it.
-func (l *pushLog) addPush(key clientKey, body *spool) bool {
+// addPush reports whether the push in body may be forwarded, and returns the last advertisement. Its start and size stand for it.
+func (l *pushLog) addPush(key clientKey, body *spool) (_ *tunnel.PushAdvertisement, isAdmitted bool) {
 	if body.getSize() <= int64(len(pktline.FlushPacket)) { // A probe precedes a chunked push.
-		return true
+		return nil, true
 	}
 	var start [1024]byte
 	_, _ = io.ReadFull(body.newReader(), start[:]) // The rest stays zero.
 	hash := maphash.Comparable(hashSeed, [2]uint64{uint64(body.getSize()), maphash.Bytes(hashSeed, start[:])})
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	hashes, isAdvertised := l.pushes.Peek(key)
-	if !isAdvertised || slices.Contains(hashes, hash) || len(hashes) == maxPushesPerAdvertisement {
-		return false
+	entry, isAdvertised := l.pushes.Peek(key)
+	if !isAdvertised || slices.Contains(entry.hashes, hash) || len(entry.hashes) == maxPushesPerAdvertisement {
+		return nil, false
 	}
-	l.pushes.Add(key, append(hashes, hash))
-	return true
+	entry.hashes = append(entry.hashes, hash)
+	l.pushes.Add(key, entry)
+	return entry.advertisement, true
 }

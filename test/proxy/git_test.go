@@ -69,11 +69,11 @@ func TestProxy_servesGit(t *testing.T) {
 			require.ErrorContains(t, err, expected)
 		}
 	})
-	t.Run("a repeated push needs no redirect", func(t *testing.T) {
+	t.Run("only a repeated push is redirected", func(t *testing.T) {
 		a := startAgent(t, proxy, "agents/repeated")
 		tip := a.CommitFile("file", []byte("content"))
-		for _, refspec := range []string{"main", "main:refs/land/main", "main", "main:refs/land/main"} {
-			require.NotContains(t, a.TraceGit("push", "origin", refspec), "302 Found")
+		for index, refspec := range []string{"main", "main:refs/land/main", "main", "main:refs/land/main"} {
+			require.Equal(t, index > 0, strings.Contains(a.TraceGit("push", "origin", refspec), "302 Found"), "push %d", index)
 			require.Equal(t, tip, a.readTip("origin"))
 			a.RunGit("push", "--force", "origin", a.firstCommit+":refs/heads/main")
 		}

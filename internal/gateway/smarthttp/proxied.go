@@ -12,8 +12,8 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// `gitfleet proxy` answers the challenge itself, and resolves a push instead of resending it. So its requests
-// need no stamp and no redirect, unless its own client can resend them.
+// `gitfleet proxy` answers the challenge itself, and resolves a push instead of resending it. But a push can reach it
+// twice. So it asks for the stamps of a forwarded or of a direct request, unless its client is not Git.
 
 // sentOnce is the gitservice.Delivery of a push from a proxy.
 type sentOnce struct{}
@@ -30,7 +30,9 @@ func (r *Request) SetTunnel(exchange *tunnel.Exchange) {
 }
 
 // isSentOnce reports whether the push that r is, or that follows it, cannot arrive twice.
-func (r *Request) isSentOnce() bool { return r.Tunnel != nil && !r.isForwarded }
+func (r *Request) isSentOnce() bool {
+	return r.Tunnel != nil && !r.isForwarded && !r.Tunnel.Head.UsesStamps
+}
 
 // serveProxied is the operation of an admitted request that has Request.Tunnel.
 func (r *Request) serveProxied(ctx context.Context, call *gitservice.Call, response *Response) (isServed bool, err error) {
@@ -42,7 +44,7 @@ func (r *Request) serveProxied(ctx context.Context, call *gitservice.Call, respo
 		return err != nil, err
 	case r.Operation == Push:
 		var delivery gitservice.Delivery = sentOnce{}
-		if head.MayBeResent {
+		if head.MayBeResent || head.UsesStamps {
 			delivery = r
 		}
 		if head.ResolvesAttempt {

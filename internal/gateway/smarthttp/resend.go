@@ -7,6 +7,7 @@ import (
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/proxy/tunnel"
 	"gitfleet/internal/shard/shardapi"
 )
 
@@ -29,6 +30,14 @@ func (c *Connection) setAdvertisement(request *Request, stamp model.PushStamp) {
 	if c != nil {
 		*c = Connection{request.Name, request.authorization, stamp, !request.stamp.IsZero()}
 	}
+}
+
+// rememberAdvertisement leaves stamp with the connection of r, or with `gitfleet proxy`.
+func (r *Request) rememberAdvertisement(stamp model.PushStamp) {
+	if r.Tunnel != nil && r.Tunnel.Head.UsesStamps {
+		r.Tunnel.SetAdvertisement(tunnel.PushAdvertisement{Stamp: stamp, IsStamped: !r.stamp.IsZero()})
+	}
+	r.Connection.setAdvertisement(r, stamp)
 }
 
 // takeStamp returns the stamp of the advertisement that push follows on c, or none.
@@ -72,7 +81,9 @@ func (r *Request) ClassifyPush() {
 	if r.Operation != Push || r.authorization == "" || r.isSentOnce() {
 		return
 	}
-	if !r.isForwarded {
+	if r.Tunnel != nil && r.Tunnel.Head.Advertisement != nil {
+		r.connectionStamp, r.isConnectionStamped = r.Tunnel.Head.Advertisement.Stamp, r.Tunnel.Head.Advertisement.IsStamped
+	} else if !r.isForwarded {
 		r.connectionStamp, r.isConnectionStamped = r.Connection.takeStamp(r)
 	}
 	r.mayBeResent = r.isForwarded || r.AcceptsPushResult && r.connectionStamp.IsZero()

@@ -97,7 +97,7 @@ func (r *Request) advertisePush(ctx context.Context, call *gitservice.Call, resp
 		r.redirectToStamp(advertisement.Stamp, response)
 		return nil
 	}
-	r.Connection.setAdvertisement(r, cmp.Or(r.stamp, advertisement.Stamp))
+	r.rememberAdvertisement(cmp.Or(r.stamp, advertisement.Stamp))
 	options := protocol.ReceivePackOptions{NumbersHaves: strings.HasPrefix(r.userAgent, "git/dulwich/")}
 	options.OffersSHA256 = advertisement.AdoptsFormat && acceptsFormatList(r.userAgent)
 	r.encodeEcho(&options)

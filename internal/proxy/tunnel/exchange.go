@@ -150,6 +150,11 @@ func (e *Exchange) StartAttempt(ctx context.Context, baseIndex uint64) (model.At
 	return attempt, nil
 }
 
+// SetAdvertisement must precede WriteHeader.
+func (e *Exchange) SetAdvertisement(advertisement PushAdvertisement) {
+	e.response.Advertisement = &advertisement
+}
+
 // Header implements http.ResponseWriter.
 func (e *Exchange) Header() http.Header { return e.responseHeader }
 

@@ -69,6 +69,10 @@ type RequestHead struct {
 	HasPackCache bool `msg:"P,omitempty"`
 	// MayBeResent is set for a push and its advertisement if the proxy can receive that push twice.
 	MayBeResent bool `msg:"x,omitempty"`
+	// UsesStamps asks for the stamps of a direct connection, whose state the proxy keeps instead of the node. For a push,
+	// Advertisement is then the last one of its token and repository.
+	UsesStamps    bool               `msg:"u,omitempty"`
+	Advertisement *PushAdvertisement `msg:"A,omitempty"`
 	// Attempt is the request id of a Git push. If it is nil, the node proposes one.
 	Attempt *model.Attempt `msg:"a,omitempty"`
 	// PushTicket is that of an earlier probe for this request.
@@ -91,8 +95,17 @@ type ResponseHead struct {
 	// BaseIndex, unless it is 0, is a recent model.Attempt.BaseIndex of that shard.
 	BaseIndex uint64      `msg:"b,omitempty"`
 	Status    *NodeStatus `msg:"S,omitempty"`
+	// Advertisement is set for a push advertisement with RequestHead.UsesStamps.
+	Advertisement *PushAdvertisement `msg:"A,omitempty"`
 	// PushTicket is empty if the token is invalid or needs none. If the node cannot tell, StatusCode is 503.
 	PushTicket []byte `msg:"T,omitempty"`
+}
+
+// PushAdvertisement is what a push needs of the advertisement that it follows.
+type PushAdvertisement struct {
+	Stamp model.PushStamp
+	// IsStamped is set if the URL of the advertisement had Stamp.
+	IsStamped bool
 }
 
 // NodeStatus answers a probe.

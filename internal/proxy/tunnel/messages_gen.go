@@ -609,11 +609,76 @@ func (z *PackOffer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PushAdvertisement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Stamp"
+	o = append(o, 0x82, 0xa5, 0x53, 0x74, 0x61, 0x6d, 0x70)
+	o, err = z.Stamp.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	// string "IsStamped"
+	o = append(o, 0xa9, 0x49, 0x73, 0x53, 0x74, 0x61, 0x6d, 0x70, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsStamped)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PushAdvertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Stamp":
+			bts, err = z.Stamp.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stamp")
+				return
+			}
+		case "IsStamped":
+			z.IsStamped, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsStamped")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PushAdvertisement) Msgsize() (s int) {
+	s = 1 + 6 + z.Stamp.Msgsize() + 10 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.IsProbe == false {
 		zb0001Len--
@@ -643,20 +708,28 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Attempt == nil {
+	if z.UsesStamps == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.PushTicket == nil {
+	if z.Advertisement == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.ResolvesAttempt == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.PushTicket == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	if z.ResolvesAttempt == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -724,6 +797,30 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.MayBeResent)
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "u"
+			o = append(o, 0xa1, 0x75)
+			o = msgp.AppendBool(o, z.UsesStamps)
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "A"
+			o = append(o, 0xa1, 0x41)
+			if z.Advertisement == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Stamp"
+				o = append(o, 0x82, 0xa5, 0x53, 0x74, 0x61, 0x6d, 0x70)
+				o, err = z.Advertisement.Stamp.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Advertisement", "Stamp")
+					return
+				}
+				// string "IsStamped"
+				o = append(o, 0xa9, 0x49, 0x73, 0x53, 0x74, 0x61, 0x6d, 0x70, 0x65, 0x64)
+				o = msgp.AppendBool(o, z.Advertisement.IsStamped)
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			if z.Attempt == nil {
@@ -736,12 +833,12 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "T"
 			o = append(o, 0xa1, 0x54)
 			o = msgp.AppendBytes(o, z.PushTicket)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendBool(o, z.ResolvesAttempt)
@@ -889,6 +986,58 @@ func (z *RequestHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MayBeResent")
 				return
 			}
+		case "u":
+			z.UsesStamps, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UsesStamps")
+				return
+			}
+		case "A":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Advertisement = nil
+			} else {
+				if z.Advertisement == nil {
+					z.Advertisement = new(PushAdvertisement)
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Advertisement")
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Advertisement")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Stamp":
+						bts, err = z.Advertisement.Stamp.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Advertisement", "Stamp")
+							return
+						}
+					case "IsStamped":
+						z.Advertisement.IsStamped, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Advertisement", "IsStamped")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Advertisement")
+							return
+						}
+					}
+				}
+			}
 		case "a":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -907,27 +1056,27 @@ func (z *RequestHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "T":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadBytesHeader(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadBytesHeader(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PushTicket")
 				return
 			}
-			if zb0005 > z2c18a699limitArrays {
+			if zb0006 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if z.PushTicket == nil || uint32(cap(z.PushTicket)) < zb0005 {
-				z.PushTicket = make([]byte, zb0005)
+			if z.PushTicket == nil || uint32(cap(z.PushTicket)) < zb0006 {
+				z.PushTicket = make([]byte, zb0006)
 			} else {
-				z.PushTicket = z.PushTicket[:zb0005]
+				z.PushTicket = z.PushTicket[:zb0006]
 			}
-			if uint32(len(bts)) < zb0005 {
+			if uint32(len(bts)) < zb0006 {
 				err = msgp.ErrShortBytes
 				return
 			}
-			copy(z.PushTicket, bts[:zb0005])
-			bts = bts[zb0005:]
+			copy(z.PushTicket, bts[:zb0006])
+			bts = bts[zb0006:]
 		case "v":
 			z.ResolvesAttempt, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -948,7 +1097,7 @@ func (z *RequestHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RequestHead) Msgsize() (s int) {
-	s = 1 + 2 + msgp.BoolSize + 2 + msgp.StringPrefixSize + len(z.Method) + 2 + msgp.StringPrefixSize + len(z.Target) + 2 + msgp.StringPrefixSize + len(z.Host) + 2 + msgp.ArrayHeaderSize
+	s = 3 + 2 + msgp.BoolSize + 2 + msgp.StringPrefixSize + len(z.Method) + 2 + msgp.StringPrefixSize + len(z.Target) + 2 + msgp.StringPrefixSize + len(z.Host) + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Fields {
 		s += 1 + msgp.StringPrefixSize + len(z.Fields[za0001].Name) + msgp.StringPrefixSize + len(z.Fields[za0001].Value)
 	}
@@ -956,7 +1105,13 @@ func (z *RequestHead) Msgsize() (s int) {
 	for za0002 := range z.EarlierRecoveryIDs {
 		s += msgp.StringPrefixSize + len(z.EarlierRecoveryIDs[za0002])
 	}
-	s += 2 + z.Shard.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
+	s += 2 + z.Shard.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
+	if z.Advertisement == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + z.Advertisement.Stamp.Msgsize() + 10 + msgp.BoolSize
+	}
+	s += 2
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {
@@ -970,8 +1125,8 @@ func (z *RequestHead) Msgsize() (s int) {
 func (z *ResponseHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.IsForeign == false {
 		zb0001Len--
@@ -993,9 +1148,13 @@ func (z *ResponseHead) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.PushTicket == nil {
+	if z.Advertisement == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.PushTicket == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1048,6 +1207,25 @@ func (z *ResponseHead) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "A"
+			o = append(o, 0xa1, 0x41)
+			if z.Advertisement == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Stamp"
+				o = append(o, 0x82, 0xa5, 0x53, 0x74, 0x61, 0x6d, 0x70)
+				o, err = z.Advertisement.Stamp.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Advertisement", "Stamp")
+					return
+				}
+				// string "IsStamped"
+				o = append(o, 0xa9, 0x49, 0x73, 0x53, 0x74, 0x61, 0x6d, 0x70, 0x65, 0x64)
+				o = msgp.AppendBool(o, z.Advertisement.IsStamped)
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "T"
 			o = append(o, 0xa1, 0x54)
 			o = msgp.AppendBytes(o, z.PushTicket)
@@ -1159,28 +1337,74 @@ func (z *ResponseHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "A":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Advertisement = nil
+			} else {
+				if z.Advertisement == nil {
+					z.Advertisement = new(PushAdvertisement)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Advertisement")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Advertisement")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Stamp":
+						bts, err = z.Advertisement.Stamp.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Advertisement", "Stamp")
+							return
+						}
+					case "IsStamped":
+						z.Advertisement.IsStamped, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Advertisement", "IsStamped")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Advertisement")
+							return
+						}
+					}
+				}
+			}
 		case "T":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadBytesHeader(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadBytesHeader(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PushTicket")
 				return
 			}
-			if zb0004 > z2c18a699limitArrays {
+			if zb0005 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if z.PushTicket == nil || uint32(cap(z.PushTicket)) < zb0004 {
-				z.PushTicket = make([]byte, zb0004)
+			if z.PushTicket == nil || uint32(cap(z.PushTicket)) < zb0005 {
+				z.PushTicket = make([]byte, zb0005)
 			} else {
-				z.PushTicket = z.PushTicket[:zb0004]
+				z.PushTicket = z.PushTicket[:zb0005]
 			}
-			if uint32(len(bts)) < zb0004 {
+			if uint32(len(bts)) < zb0005 {
 				err = msgp.ErrShortBytes
 				return
 			}
-			copy(z.PushTicket, bts[:zb0004])
-			bts = bts[zb0004:]
+			copy(z.PushTicket, bts[:zb0005])
+			bts = bts[zb0005:]
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1204,6 +1428,12 @@ func (z *ResponseHead) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Status.Msgsize()
+	}
+	s += 2
+	if z.Advertisement == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + z.Advertisement.Stamp.Msgsize() + 10 + msgp.BoolSize
 	}
 	s += 2 + msgp.BytesPrefixSize + len(z.PushTicket)
 	return

@@ -45,16 +45,30 @@ func (p *PendingStamps) AddStamp(stamp model.PushStamp) {
 func (p *PendingStamps) TakeStamp(push *Push) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if index := p.findStamp(push); index >= 0 {
+		p.stamps = slices.Delete(p.stamps, index, index+1)
+	}
+}
+
+// PeekStamp is TakeStamp without the removal. Its result serves only State.PrepareSearch.
+func (p *PendingStamps) PeekStamp(push *Push) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.findStamp(push)
+}
+
+// findStamp sets the fields of push, and returns the index of its stamp, or -1.
+func (p *PendingStamps) findStamp(push *Push) int {
 	isUnknown := push.IgnoresRedirect && push.ConnectionStamp.IsZero()
 	for index, pending := range slices.Backward(p.stamps) {
 		if stamp := pending.PushStamp; stamp == push.Stamp || stamp == push.ConnectionStamp || isUnknown && stamp.MatchesTag(push.Tag) {
 			if push.IgnoresRedirect {
 				push.PendingStamp, push.FollowsRejections = stamp, !pending.precedesRejection
 			}
-			p.stamps = slices.Delete(p.stamps, index, index+1)
-			return
+			return index
 		}
 	}
+	return -1
 }
 
 // RecordResult must follow the decision of each push. After a rejection, no stamp remains that would admit its delayed original.

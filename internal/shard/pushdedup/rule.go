@@ -49,6 +49,8 @@ type Push struct {
 	MayBeResent bool
 	// IsBare is set for a request of a program that is no Git client, and follows no advertisement.
 	IsBare bool
+	// Search is set by State.PrepareSearch, or nil.
+	Search *Search
 }
 
 // getStamp returns the stamp after which another transmission of push can have been applied.
@@ -126,12 +128,8 @@ func (s *State) CheckPush(push *Push) (Verdict, error) {
 		return MayBeDuplicate, nil
 	}
 	isDuplicate := false
-	if (s.HasRewind || !push.Stamp.IsZero()) && s.getStamp(push).Seq < s.Seq {
-		afterSeq := s.getRequiredSeq(push)
-		if afterSeq == s.Seq && cmp.Or(push.ConnectionStamp, push.PendingStamp).IsZero() { // No advertisement bounds the search.
-			afterSeq -= min(s.Seq, maxHistoryEffects)
-		}
-		err := s.viewHistory(push, afterSeq, func(index *updateIndex) {
+	if s.mayHaveOriginal(push) {
+		err := s.viewHistory(push, s.getSearchStart(push), func(index *updateIndex) {
 			isDuplicate = index.afterSeq > s.getRequiredSeq(push) || s.hasOriginal(index, push, push.Updates) || s.hasUndoneLanding(index, push)
 		})
 		if err != nil {
@@ -263,24 +261,12 @@ func (s *State) viewHistory(push *Push, afterSeq uint64, view func(*updateIndex)
 	if isCached || err != nil {
 		return err
 	}
-	refKeys := map[uint64]bool{}
-	for _, update := range push.Updates {
-		refKeys[computeUpdatedKey(update)] = true
-	}
-	index, readEvents := newUpdateIndex(afterSeq), s.ReadEvents
-	if s.ReadSurplusEvents != nil && afterSeq == s.getAdvertisedSeq(push) {
-		readEvents = s.ReadSurplusEvents
-	}
-	err = visitUpdates(readEvents, afterSeq, s.Seq, func(update pastUpdate) {
-		if refKeys[update.refKey] {
-			index.addUpdate(update)
-		}
-	})
+	search, err := s.searchEvents(push, afterSeq)
 	if errors.Is(err, ErrEventsExpired) {
 		return s.viewCachedHistory(view)
 	}
 	if err == nil {
-		view(index)
+		view(search.index)
 	}
 	return err
 }

@@ -46,6 +46,11 @@ func (l Leader) CommitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 	}
 	l.RecordRequest(&request.Target)
 	write := &QueuedWrite{Call: call, progress: l.Writes}
+	releaseSearch, err := l.searchEarly(ctx, repository, write)
+	defer releaseSearch()
+	if err != nil {
+		return nil, err
+	}
 	response, err := l.submitPush(ctx, repository, write)
 	if err == nil && request.LFS == nil {
 		l.recordRaceOutcome(request, response)

@@ -204,6 +204,9 @@ func (l Leader) isPossibleCopy(repository *model.Repository, write *QueuedWrite)
 		return false, nil
 	}
 	checked := &CheckedPush{Push: DescribePush(request), state: l.NewDedupState(l.Context, repository, request.Target.TokenID)}
+	if write.searchTerm == l.Term {
+		checked.Push.Search = write.search
+	}
 	if write.Checked != nil { // A batch that exceeds the quota is decided again.
 		checked.Push = write.Checked.Push
 	} else if checked.Push.IgnoresRedirect || !request.Stamp.IsZero() {

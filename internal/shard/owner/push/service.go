@@ -40,6 +40,7 @@ type Service struct {
 
 	Histories     *historyCache
 	pendingStamps *pendingStampCache
+	earlySearches *earlySearches
 	rowBytes      *scheduler.Queue
 }
 
@@ -61,7 +62,7 @@ type shardState struct {
 func NewService(node *kernel.Node, extents *extents.Service, feed *feed.Service, fork *fork.Service, recovery *recovery.Service, gc *gc.Service, read *read.Service) *Service {
 	s := &Service{
 		extents: extents, feed: feed, fork: fork, recovery: recovery, gc: gc, read: read,
-		Histories: newHistoryCache(), pendingStamps: newPendingStampCache(),
+		Histories: newHistoryCache(), pendingStamps: newPendingStampCache(), earlySearches: newEarlySearches(),
 		rowBytes: scheduler.NewQueue(scheduler.Config{
 			Name: "row-bytes", Capacity: maxPendingRowBytes, Share: maxPendingRowBytes / 2, MaxWaiting: scheduler.Unlimited, Timeout: rowBytesTimeout,
 		}),

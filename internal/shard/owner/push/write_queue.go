@@ -6,6 +6,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/owner/extents"
 	"gitfleet/internal/shard/owner/kernel"
+	"gitfleet/internal/shard/pushdedup"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
@@ -34,6 +35,9 @@ type QueuedWrite struct {
 	stage *extents.Stage
 	// Checked is set for the push of a Git client once it has reached a batch.
 	Checked *CheckedPush
+	// search, unless it is nil, has the events that searchEarly has read in searchTerm.
+	search     *pushdedup.Search
+	searchTerm uint64
 	// isAnswered is set if response and err do not depend on the other writes of the batch.
 	isAnswered bool
 
