@@ -408,6 +408,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The status listed a node that `remove` did not know](bugs/node-of-dropped-history.md)
 - [A landing with an old author time reads every later commit](bugs/old-author-date-landing.md)
 - [A tree deeper than 2,048 levels passed on top of an old index](bugs/old-index-depth.md)
+- [A push with an old stamp stalled its repository](bugs/old-stamp-stalls-repository.md)
 - [Caches of open files used every descriptor](bugs/open-file-caches.md)
 - [Open limits of tokens, idempotency keys and retries](bugs/open-token-and-retry-limits.md)
 - [Merge bases with equal commit times gave other results than git](bugs/order-of-tied-merge-bases.md)
@@ -418,6 +419,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A refused ref left a partial import](bugs/partial-first-import.md)
 - [A paused placement leader accepted a retired admin token](bugs/paused-leader-accepts-retired-token.md)
 - [A returning node's placement update crashed the survivor at every start](bugs/placement-update-of-dropped-history.md)
+- [A copy of a push that reached `gitfleet proxy` was applied twice](bugs/proxy-applied-copies.md)
 - [The proxy returned one blob under another's ETag](bugs/proxy-continues-another-blob.md)
 - [The proxy failed requests on a healthy cluster](bugs/proxy-failed-on-healthy-cluster.md)
 - [A push after a long pre-push hook got 504 from the proxy](bugs/proxy-long-pre-push-hook.md)

@@ -67,6 +67,7 @@ Both now get the cluster's [stamps](push-stamps.md) as well. An HTTP proxy that 
 after the last identical push. A copy through such a proxy still passes if the same token advertises between the two transmissions.
 Remembering pushes for longer would not end that, because a restart of the proxy is the likeliest cause of a copy. Giving every push a stamp would. But git with a credential helper could then
 repeat an update only twice a day, the loser of two identical updates would get an unknown outcome, and each push would pay the owner's check. That is not built.
+The stamps of a direct connection [followed later](../bugs/proxy-applied-copies.md), without the first of those costs.
 
 ## Two requests for a fetch
 

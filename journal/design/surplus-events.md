@@ -48,6 +48,5 @@ every reader loads. Opening the database took at most 0.8 ms.
 
 ## What remains
 
-- The search after a stamp runs inside the write queue. It reads every event since the stamp, so an old stamp delays the repository's other
-  pushes. It should run before the queue, which would then search only the last events.
+- The search after a stamp ran inside the write queue, and [now precedes it](../bugs/old-stamp-stalls-repository.md).
 - A repository that becomes idle keeps its surplus events until the checkpoint of a later write.
