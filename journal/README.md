@@ -165,6 +165,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 ## Measurements
 
 - [`.ci/run` took 44 minutes](measurements/ci-duration.md)
+- [What the first fixes of release 0.6 cost the main job](measurements/cost-of-release-0.6-fixes.md)
 - [Review of the changes to the fault tests since 5c1499f](measurements/fault-test-review.md)
 - [Faults at load on nine machines](measurements/faults-on-machines.md)
 - [The figures before the final measurements of release 0.5](measurements/figures-before-0.5.md)
