@@ -1,0 +1,61 @@
+package transport_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/prerequisite"
+	"gitfleet/internal/support/socket/sockettest"
+)
+
+// startSizeLimitedProxy forwards connections to address. A connection stalls for good at its first segment above
+// maxSegmentBytes, as TCP does on a link that drops such packets.
+func startSizeLimitedProxy(t *testing.T, address string, maxSegmentBytes int) string {
+	listener := sockettest.ListenTCP(t)
+	forwardSegments := func(to, from net.Conn) {
+		defer to.Close()
+		buffer := make([]byte, maxSegmentBytes+1)
+		for count, err := from.Read(buffer); err == nil; count, err = from.Read(buffer) {
+			if count > maxSegmentBytes {
+				_, _ = io.Copy(io.Discard, from)
+			} else if _, err := to.Write(buffer[:count]); err != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			context.AfterFunc(t.Context(), func() { accepted.Close() })
+			if dialed, err := net.Dial("tcp", address); err == nil {
+				go forwardSegments(accepted, dialed)
+				go forwardSegments(dialed, accepted)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestNetwork_knownIssueKeepsUsingALinkThatDropsLargePackets(t *testing.T) {
+	prerequisite.SkipIfShort(t)
+	t.Parallel()
+	const maxSegmentBytes, maxFailureCount = 8500, 3
+	nodes := startTriangleWithMinTimeout(t, 0)
+	nodes.directAddress.Store(new(startSizeLimitedProxy(t, nodes.target.Address(), maxSegmentBytes)))
+	request, failureCount := &model.Segment{Inline: make([]byte, 256<<10)}, 0
+	for deadline := time.Now().Add(2 * time.Minute); failureCount <= maxFailureCount && time.Now().Before(deadline); {
+		waitUntilReachable(t, nodes.caller.Peer(2))
+		if _, err := echoMethod.Call(t.Context(), nodes.caller.Peer(2), request); err != nil {
+			failureCount++
+		}
+	}
+	knownbug.ExpectFailure(t, "a link that drops only large packets is never replaced by a relay", func(t require.TestingT) {
+		require.LessOrEqual(t, failureCount, maxFailureCount)
+	})
+}
