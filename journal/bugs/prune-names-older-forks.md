@@ -18,6 +18,7 @@
 - **Fix:** A binary search within each run of versions with one lineage, for daily collections too. Garbage marks are left out. Step 6 moves a fork's work before it purges.
 - **Rejected:** One binary search over all versions: a merge that shares a pruned parent can drop objects without a collection of the fork, so the count could be too low.
   Verifying names with a stored sample of removed ids: restores and earlier releases have none, and it cannot see a fork that only pins a version.
-- **Remaining:** A restored fork's pin has no lineage, so it is named unless a later version with a known lineage answers for it. So is every fork beyond 20,000 pins.
+- **Restored forks** that read only copies pinned the ancestor's current version, and were named for its later secrets. They [now pin version 0](../design/erased-bytes.md).
+- **Remaining:** The pin of a restored fork that does read the ancestor's layer has no lineage, so it is named unless a later version with a known lineage answers for it. So is every fork beyond 20,000 pins.
 - **Cost:** A collection that drops inherited objects opens a logarithmic number of versions for each lineage. Not measured.
 - **Test:** `TestPrune_namesOnlyTheForksThatHaveAMergedObject`, now with 20 versions and a garbage mark.

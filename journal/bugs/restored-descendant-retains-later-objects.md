@@ -9,7 +9,7 @@
 
 ## Open: a fork that has copies of the ancestor's objects
 
-Such a fork still pins the current version. The prune names it, and purging it frees the bytes (`TestRestore_knownIssuePinsALaterVersionOfACopiedRoot`).
+Such a fork pinned the current version until [it was given the empty one](../design/erased-bytes.md) too.
 A collection can tell which objects a version had only while that version is stored, and the inherited one may be gone. Three alternatives were rejected from the code, and none was built:
 
 - **Pin only version 0, and rely on the sample of removed ids.** A full sample takes no ids from a daily collection, and a namespace token asks no fork in another namespace. `retaining_forks` could be 0 while the fork serves the secret, which is worse.

@@ -25,4 +25,4 @@ An independent model-run test of backups found three cases in which `retaining_f
 - **Cause:** A restore pins the layers of a lineage and the parent. The flattening removed the ancestor's layer, and the deleted parent has no record that leads to it.
 - **Fix:** From cluster version 4, a backup follows the pins of deleted ancestors, and records the live ones. The restore pins those of which the restored fork has no layer, like a flattened parent.
 - **Cost:** One call of a backup for each distinct parent or pinned ancestor. Earlier backups lack the link, and nothing in them can supply it (`TestRestore_knownIssueOmitsAFlattenedDescendantInABackupOfAnEarlierRelease`).
-- **Tests:** `TestRestore_namesAGrandchildWithACopyOfItsLiveRoot` and `TestRestore_namesAFlattenedDescendantOfDeletedForks`.
+- **Tests:** `TestRestore_countsAGrandchildWithACopyOfItsLiveRoot` and `TestRestore_countsAFlattenedDescendantOfDeletedForks`.

@@ -45,7 +45,7 @@ func newDiskModel(t *testing.T, seed uint64) *diskModel {
 	m.sentinels = map[uint32]string{}
 	for index := 0; len(m.sentinels) < shardCount; index++ {
 		name := m.Nodes[0].CreateRepository(fmt.Sprint("other/sentinel-", index)).Name
-		m.sentinels[uint32(m.Nodes[0].GetPlacement(name).Shard)] = name
+		m.sentinels[m.Nodes[0].GetPlacement(name).Shard] = name
 	}
 	for _, name := range m.sentinels {
 		m.commitFile(name, inlineBytes)
@@ -262,8 +262,7 @@ func TestErasure_disksMatchTheSearch(t *testing.T) {
 				}
 			}
 			t.Logf("%d of %d leaks have no holder among %d repositories", len(erased), len(m.leaks), len(m.live))
-			m.waitForErasure()
-			t.Logf("files with such leaks: %v", m.findOnDisks(erased, "."))
+			m.waitForErasure(erased...)
 			m.requireIntactAfterRestart()
 		})
 	}
@@ -271,6 +270,7 @@ func TestErasure_disksMatchTheSearch(t *testing.T) {
 
 func TestErasure_leavesNoBytesWithoutAHolder(t *testing.T) {
 	t.Parallel()
+	const knownIssue = "superseded version of a purged grandparent"
 	m, leaks := newDiskModel(t, 0), map[string]leak{}
 	for name, leakAndErase := range map[string]func(root string) leak{
 		"later push to a purged parent": func(root string) leak {
@@ -297,7 +297,7 @@ func TestErasure_leavesNoBytesWithoutAHolder(t *testing.T) {
 			m.purgeRepository(root)
 			return leaked
 		},
-		"superseded version of a purged grandparent": func(root string) leak {
+		knownIssue: func(root string) leak {
 			fork := m.addFork(root)
 			leaked := m.addLeak(root, 2<<20)
 			m.mergeParent(fork)
@@ -315,10 +315,10 @@ func TestErasure_leavesNoBytesWithoutAHolder(t *testing.T) {
 		leaks[name] = leakAndErase(root)
 		require.Empty(t, m.listHolders("team", leaks[name].blobID), name)
 	}
-	m.waitForErasure()
-	for name, leaked := range leaks {
-		paths := m.findOnDisks([]leak{leaked}, "repos", "blobs")
-		knownbug.ExpectFailure(t, name+" stays on disk", func(t require.TestingT) { require.Empty(t, paths) })
-	}
+	retained := leaks[knownIssue]
+	delete(leaks, knownIssue)
+	m.waitForErasure(slices.Collect(maps.Values(leaks))...)
+	paths := m.findOnDisks([]leak{retained}, "blobs")
+	knownbug.ExpectFailure(t, knownIssue+" stays on disk", func(t require.TestingT) { require.Empty(t, paths) })
 	m.requireIntactAfterRestart()
 }

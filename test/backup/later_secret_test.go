@@ -7,7 +7,6 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/storage/backup"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -48,7 +47,7 @@ func TestRestore_pinsNoLaterVersionOfARootThatWasEmpty(t *testing.T) {
 	require.Equal(t, 1, f.pruneNow("team/root").RetainingForks, "the prune must still count a pushed copy")
 }
 
-func TestRestore_knownIssuePinsALaterVersionOfACopiedRoot(t *testing.T) {
+func TestRestore_pinsNoLaterVersionOfACopiedRoot(t *testing.T) {
 	t.Parallel()
 	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
 	f.Nodes[0].CreateRepository("team/root")
@@ -64,6 +63,5 @@ func TestRestore_knownIssuePinsALaterVersionOfACopiedRoot(t *testing.T) {
 	require.Empty(t, target.restoreBackup(target.admin, backup.RestoreOptions{Selection: "team/grandchild"}).Failures)
 	require.False(t, target.isCommitReadable("team/grandchild", secretCommit))
 	tree.RunGit("push", "--force", target.getRemote("team/root"), "HEAD~:main")
-	count := target.pruneNow("team/root").RetainingForks
-	knownbug.ExpectFailure(t, "a restored fork retains what its ancestor received after the backup", func(t require.TestingT) { require.Zero(t, count) })
+	require.Empty(t, target.pruneNow("team/root").RetainingForkNames)
 }

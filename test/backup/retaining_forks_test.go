@@ -45,7 +45,7 @@ func TestRestore_countsAFlattenedForkThatRetainsPrunedObjects(t *testing.T) {
 		expectedNames := []string{getLevelName(options.NewName, prunedDepth+1), getLevelName(options.NewName, prunedDepth+2)}
 		require.True(t, f.isCommitReadable(expectedNames[0], commits[prunedDepth]))
 		f.forkRepository(pruned, api.ForkRequest{Name: pruned + "-" + options.NewName})
-		require.Equal(t, expectedNames, f.pruneNow(pruned).RetainingForkNames)
+		f.requireCopiesInForks(pruned, commits[prunedDepth], expectedNames...)
 	}
 }
 
@@ -61,10 +61,19 @@ func TestRestore_countsARetainingForkThatPrecededTheFirstWriteOfItsParent(t *tes
 	f.createBackup(f.admin)
 	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "team", NewName: "copy"}).Failures)
 	require.True(t, f.isCommitReadable("copy/task", secretCommit))
-	require.Equal(t, []string{"copy/task"}, f.pruneNow("copy/batch").RetainingForkNames)
+	f.requireCopiesInForks("copy/batch", secretCommit, "copy/task")
 
 	require.NoError(t, f.admin.PurgeRepository(t.Context(), "copy/task"))
 	f.waitForNoRetainingFork("copy/batch")
+}
+
+// requireCopiesInForks prunes a repository. forks keep no version of it, but have commit, so only the count and the search include them.
+func (f *fixture) requireCopiesInForks(pruned, commit string, forks ...string) {
+	f.t.Helper()
+	result := f.pruneNow(pruned)
+	require.GreaterOrEqual(f.t, result.RetainingForks, len(forks))
+	require.Empty(f.t, result.RetainingForkNames)
+	require.Subset(f.t, f.listHolders(model.GetNamespace(pruned), commit), forks)
 }
 
 func (f *fixture) waitForNoRetainingFork(name string) {
@@ -229,7 +238,7 @@ func (f *fixture) createChainWithDeletedForks(tree *testcluster.WorkTree) (commi
 	return commits
 }
 
-func TestRestore_namesAFlattenedDescendantOfDeletedForks(t *testing.T) {
+func TestRestore_countsAFlattenedDescendantOfDeletedForks(t *testing.T) {
 	t.Parallel()
 	f, tree := startFixture(t, 2), testcluster.NewWorkTree(t)
 	commits := f.createChainWithDeletedForks(tree)
@@ -242,7 +251,7 @@ func TestRestore_namesAFlattenedDescendantOfDeletedForks(t *testing.T) {
 	}
 	pruned, expectedNames := getLevelName("copy", 1), []string{getLevelName("copy", lastDepth), "copy/single"}
 	tree.RunGit("push", "--force", f.getRemote(pruned), commits[0]+":main")
-	require.Equal(t, expectedNames, f.pruneNow(pruned).RetainingForkNames)
+	f.requireCopiesInForks(pruned, commits[1], expectedNames...)
 	for _, name := range expectedNames {
 		require.True(t, f.isCommitReadable(name, commits[1]))
 		require.NoError(t, f.admin.PurgeRepository(t.Context(), name))
@@ -292,7 +301,7 @@ func TestRestore_countsAFlattenedDescendantInABackupOfAnEarlierRelease(t *testin
 	require.Equal(t, []string{descendant}, f.listHolders("copy", commits[1]))
 }
 
-func TestRestore_namesAGrandchildWithACopyOfItsLiveRoot(t *testing.T) {
+func TestRestore_countsAGrandchildWithACopyOfItsLiveRoot(t *testing.T) {
 	t.Parallel()
 	source, f, tree := startFixture(t, 1), startFixture(t, 1), testcluster.NewWorkTree(t)
 	source.Nodes[0].CreateRepository("team/root")
@@ -308,6 +317,6 @@ func TestRestore_namesAGrandchildWithACopyOfItsLiveRoot(t *testing.T) {
 		require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: name}).Failures)
 	}
 	tree.RunGit("push", "--force", f.getRemote("team/root"), firstCommit+":main")
-	require.Equal(t, []string{"team/grandchild"}, f.pruneNow("team/root").RetainingForkNames)
+	f.requireCopiesInForks("team/root", secretCommit, "team/grandchild")
 	require.True(t, f.isCommitReadable("team/grandchild", secretCommit))
 }

@@ -91,6 +91,8 @@ func TestGC_countsADescendantThatHasCopiedTheRemovedObjects(t *testing.T) {
 	waitForDeletedAncestors(t, node, "team", 3)
 	secretID := branch.history[1]
 	require.NoError(t, updateBranch(node, "team/step-0", "main", secretID, branch.history[0], new(gittest.PackBuilder)))
-	require.Equal(t, []string{branch.repository}, pruneNow(node, "team/step-0").RetainingForkNames)
+	result := pruneNow(node, "team/step-0")
+	require.Equal(t, 1, result.RetainingForks)
+	require.Empty(t, result.RetainingForkNames, "the descendant keeps no version of team/step-0")
 	require.True(t, isCommitReadable(t, node, branch.repository, secretID.String()))
 }

@@ -177,9 +177,9 @@ type FinishCall struct {
 	// AllowsBrokenRefs publishes Repository although a ref names a missing object, which is otherwise Invalid.
 	AllowsBrokenRefs bool `msg:",omitempty"`
 	// PinsVersionZero is set for a fork that inherits no layer of its parent, but may have objects that the parent
-	// has collected. Version 0 of the restored parent represents those in model.RepoState.Collected.
+	// has collected. Only a node of release 0.5 reads it. Later ones always pin version 0, and no other.
 	PinsVersionZero bool `msg:",omitempty"`
-	// CopySources is model.Repository.CopySources with the ids in this cluster. The import pins their versions 0 and, unless IsEmpty is set, their current ones.
+	// CopySources is model.Repository.CopySources with the ids in this cluster. The import pins their versions 0.
 	CopySources []model.CopySource `msg:",omitempty"`
 	// Audit is stored if Repository becomes live. The gateway replaces what a client sends.
 	Audit *model.AuditRecord `msg:",omitempty"`

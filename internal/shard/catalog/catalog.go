@@ -135,6 +135,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		return Outcome{Err: err, Result: idempotencyRecord, Repeated: true}
 	}
 	switch {
+	case command.Commit != nil && command.Commit.IsFinal:
+		return Outcome{Err: c.applyFinalCommit(command)}
 	case command.Commit != nil:
 		return Outcome{Err: c.applyCommit(command)}
 	case command.Create != nil:
@@ -173,6 +175,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		c.abortFork(*command.AbortFork)
 	case command.Unpin != nil:
 		c.removePin(*command.Unpin)
+	case command.UnpinVersions != nil:
+		c.unpinVersions(command.UnpinVersions)
 	case command.Purge != nil:
 		c.purgeRepository(*command.Purge)
 	case command.OpenStage != 0:

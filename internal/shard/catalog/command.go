@@ -55,6 +55,8 @@ type Command struct {
 	Delete     *model.RepoID     `msg:"de,omitempty"`
 	Unpin      *PinKey           `msg:"un,omitempty"`
 	Restore    *Restore          `msg:"rt,omitempty"`
+	// UnpinVersions needs cluster version 6.
+	UnpinVersions *UnpinVersions `msg:"uv,omitempty"`
 	// DeleteNamespace needs cluster version 5.
 	DeleteNamespace *NamespaceDeletion `msg:"dn,omitempty"`
 	// Import restores from a backup. It needs cluster version 3.
@@ -173,6 +175,12 @@ type Pin struct {
 	IsDirect bool `msg:"D,omitempty"`
 }
 
+// UnpinVersions removes the references of Key.Fork to Seqs. The fork keeps a pin, if necessary on the empty version 0.
+type UnpinVersions struct {
+	Key  PinKey   `msg:"k"`
+	Seqs []uint64 `msg:"s"`
+}
+
 // LostLayer states that a forced recovery has dropped Layer, which Fork inherits.
 type LostLayer struct {
 	Fork  model.RepoID  `msg:"f"`
@@ -235,6 +243,8 @@ type Commit struct {
 	Event []byte `msg:"v,omitempty"`
 	// Stages lists the log indexes of the open stages that the commit closes.
 	Stages []uint64 `msg:"g,omitempty"`
+	// IsFinal, from cluster version 6, is set if Repo is deleted, and Effect retires all its packs.
+	IsFinal bool `msg:"fi,omitempty"`
 	// CollectionResult, from cluster version 4, is set if Effect has a collection that a client requested.
 	CollectionResult *CollectionResult `msg:"c,omitempty"`
 }

@@ -43,7 +43,7 @@ func (c *Catalog) addPins(command *AddPins) Outcome {
 }
 
 // addUpdatePins pins the current version for forks that merge from it, and returns a pin with Seq 0 for each fork that
-// gets none. Such a pin lasts as long as the fork's first one, because forks of the fork may read that version.
+// gets none. Such a pin lasts until the fork or its parent is deleted, because its release would race with a merge.
 func (c *Catalog) addUpdatePins(command *AddPins) Outcome {
 	pins := slices.Repeat([]*Pin{new(Pin)}, len(command.Forks))
 	parent, err := c.GetLiveRepository(command.Parent)

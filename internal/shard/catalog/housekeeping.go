@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -148,6 +149,9 @@ func (c *Catalog) finishCollection(command *Command) {
 	}
 }
 
+// AllVersions makes ListRetainingForks return every fork.
+var AllVersions = model.CollectedVersions{End: math.MaxUint64}
+
 // ListRetainingForks returns up to limit of the forks that pin parent and inherit one of the versions collected of
 // ancestor, which is parent or one of its ancestors. A pin that names no layer of ancestor may have a copy of one.
 func (c *Catalog) ListRetainingForks(parent, ancestor model.RepoID, collected model.CollectedVersions, limit int) (forks []model.RepoID) {
@@ -156,6 +160,9 @@ func (c *Catalog) ListRetainingForks(parent, ancestor model.RepoID, collected mo
 	for suffix, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, parent), "") {
 		if len(forks) >= limit {
 			break
+		}
+		if pin.IsEmpty() && collected.End != AllVersions.End {
+			continue
 		}
 		key := PinKey{Fork: parseRepoID(suffix)}
 		layers := append(pin.Lineage.ListLayerIDs(), model.LayerID{Repo: parent, Seq: pin.Seq})
@@ -242,6 +249,10 @@ func (c *Catalog) ListRequiredLayers(fork *model.Repository) (claims []PinClaim,
 		if isRestored := pin.DefaultBranch == "" && len(pin.Lineage.Ancestors) == 0; isRestored && !pin.IsDirect {
 			return nil, false
 		}
+	}
+	if fork.Phase == model.Deleted { // Only its forks read anything.
+		fork = new(*fork)
+		fork.State.Lineage = model.Lineage{}
 	}
 	isListed := map[PinClaim]bool{}
 	for claim := range c.listInheritedClaims(fork) {

@@ -184,6 +184,7 @@ func (c *Catalog) markDeleted(repository model.Repository) {
 	}
 	c.releaseIfUnused(&repository)
 	c.reviewIfDeleted(&repository)
+	c.requestFinalCommit(&repository)
 	c.observer.OnRepositoryChange(&repository)
 }
 

@@ -10,7 +10,7 @@ import (
 // A reference, or pin, is a holder's claim to keep one version of a repository. pinTable has one row for each, whose
 // key has the repository, the holder and, except in the holder's first row, the version. pinnedSeqTable and
 // model.Repository.PinCount are sums of these rows, and nothing else keeps an old version or a deleted repository.
-// Only addReference and removeReference write the three. See journal/design/reference-table.md.
+// Only this file writes the three. See journal/design/reference-table.md.
 
 // ReferenceKind is the type of a reference's holder.
 type ReferenceKind byte
@@ -45,6 +45,9 @@ func (k PinKey) GetKind() ReferenceKind {
 func (c *Catalog) getFirstPin(key PinKey) *Pin { return getRow[Pin](&c.overlay, makePinKey(key)) }
 
 func (p *Pin) holdsSeq(seq uint64) bool { return p.Seq == seq || slices.Contains(p.UpdateSeqs, seq) }
+
+// IsEmpty reports whether p keeps no layer. Such a pin only lets prunes count its fork.
+func (p *Pin) IsEmpty() bool { return p.IsDirect && p.Seq == 0 }
 
 // findPinRow returns the row with which key.Fork pins seq, or nil, and the key that such a row has.
 func (c *Catalog) findPinRow(key PinKey, seq uint64) (string, *Pin) {
@@ -87,7 +90,37 @@ func (c *Catalog) removeReference(repository *model.Repository, holder model.Rep
 		c.unpinned[id] = c.applied
 	}
 	c.releaseIfUnused(repository)
+	c.requestFinalCommit(repository)
 	c.observer.OnRepositoryChange(repository)
+}
+
+// unpinVersions moves one of the remaining references of the fork to its first row.
+func (c *Catalog) unpinVersions(command *UnpinVersions) {
+	key, seqs := command.Key, c.ListSeqsOfPin(command.Key)
+	isReleased := func(seq uint64) bool { return seq > 0 && slices.Contains(command.Seqs, seq) }
+	keptSeqs := slices.DeleteFunc(slices.Clone(seqs), isReleased)
+	if key.GetKind() != ForkReference || len(keptSeqs) == len(seqs) {
+		return
+	}
+	parent, previous := new(*c.GetRepository(key.Parent)), c.getFirstPin(key)
+	first := Pin{IsDirect: true}
+	if len(keptSeqs) == 0 { // The prunes of the parent and of its ancestors find the descendants of the fork through this pin.
+		c.addPinCount(parent, 0, 1)
+	} else {
+		keptKey, pin := c.findPinRow(key, keptSeqs[0])
+		if first = *pin; keptKey != makePinKey(key) {
+			c.removeRow(keptKey)
+		}
+		first.UpdateSeqs = keptSeqs[1:]
+	}
+	c.putRow(makePinKey(key), &first)
+	for _, seq := range seqs {
+		if isReleased(seq) {
+			c.removeReference(parent, key.Fork, seq)
+		}
+	}
+	c.reviewIfDeleted(parent)
+	c.reviewAfterUnpin(parent, previous)
 }
 
 // addPinCount stores repository with delta more references at seq and returns the number of references at seq.
@@ -134,7 +167,7 @@ func (c *Catalog) GetPinnedLineages(id model.RepoID, maxRowCount int) map[uint64
 		if maxRowCount--; maxRowCount < 0 {
 			return nil
 		}
-		if (PinKey{Fork: parseRepoID(suffix)}).GetKind() == GarbageReference || lineages[pin.Seq] != nil {
+		if (PinKey{Fork: parseRepoID(suffix)}).GetKind() == GarbageReference || pin.IsEmpty() || lineages[pin.Seq] != nil {
 			continue
 		}
 		// A direct or rebuilt pin has no lineage. That of any other ends with the pinned layer, unless that is empty.

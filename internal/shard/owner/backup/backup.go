@@ -7,7 +7,6 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
@@ -159,38 +158,23 @@ func (l Leader) pinImportedLineage(ctx context.Context, call *backupapi.FinishCa
 			fork.ParentID = model.NewRepoID(l.ShardID)
 		}
 	case !slices.ContainsFunc(claims, func(claim catalog.PinClaim) bool { return claim.Key.Parent == fork.ParentID }):
-		err = l.pinCurrentVersion(ctx, catalog.PinKey{Parent: fork.ParentID, Fork: id}, call.PinsVersionZero)
+		err = l.pinEmptyVersion(ctx, catalog.PinKey{Parent: fork.ParentID, Fork: id})
 	}
 	for _, source := range call.CopySources {
 		key := catalog.PinKey{Parent: source.ID, Fork: id}
 		if err == nil {
 			_, err = l.Propose(&catalog.Command{RecordPins: []catalog.PinClaim{{Key: key}}})
 		}
-		if err == nil && source.IsEmpty {
-			_, err = l.service.fork.Bind(l.Leader).SendClaims(ctx, []catalog.PinClaim{{Key: key, IsDirect: true}})
-		} else if err == nil {
-			err = l.pinCurrentVersion(ctx, key, true)
+		if err == nil {
+			err = l.pinEmptyVersion(ctx, key)
 		}
 	}
 	return err
 }
 
-// pinCurrentVersion pins the parent of a restored fork that reads copies of its layers. A collection
-// of the parent then counts the fork if it removes an object that the parent has now.
-func (l Leader) pinCurrentVersion(ctx context.Context, key catalog.PinKey, pinsVersionZero bool) error {
-	var claims []catalog.PinClaim
-	if pinsVersionZero { // Only the first pin of a fork can be at Seq 0.
-		claims = append(claims, catalog.PinClaim{Key: key, IsDirect: true})
-	} else {
-		_, err := router.Call(ctx, l.Router, fork.PinMethod, &fork.PinCall{Key: key})
-		if code := status.GetCode(err); code != status.NotFound && code != status.Conflict {
-			return err
-		}
-	}
-	parent, err := router.Call(ctx, l.Router, fork.DescribeAncestorMethod, &fork.PinCall{Key: key})
-	if err == nil {
-		_, err = l.service.fork.Bind(l.Leader).SendClaims(ctx, append(claims, catalog.PinClaim{Key: key, Seq: parent.Seq, IsDirect: true}))
-	}
+// pinEmptyVersion lets the prunes of an ancestor count a restored fork that reads none of its layers, but may have copies.
+func (l Leader) pinEmptyVersion(ctx context.Context, key catalog.PinKey) error {
+	_, err := l.service.fork.Bind(l.Leader).SendClaims(ctx, []catalog.PinClaim{{Key: key, IsDirect: true}})
 	return err
 }
 

@@ -43,7 +43,7 @@ func (l Leader) linkFork(ctx context.Context, call *backupapi.LinkCall) (*backup
 	key, unknown := catalog.PinKey{Parent: call.Parent, Fork: call.Fork}, catalog.PinKey{Parent: catalog.GetUnknownAncestorID(l.ShardID), Fork: call.Fork}
 	_, err := l.Propose(&catalog.Command{RecordPins: []catalog.PinClaim{{Key: key}, {Key: unknown}}})
 	if err == nil {
-		err = l.pinCurrentVersion(ctx, key, call.PinsVersionZero)
+		err = l.pinEmptyVersion(ctx, key)
 	}
 	if err == nil {
 		_, err = l.Propose(&catalog.Command{LinkFork: &catalog.LinkFork{Key: key, ExpectedParent: record.ParentID}, Audit: call.Audit})

@@ -10,15 +10,15 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// A fork that releases a deleted ancestor may have copied any layer of the chain above it. It takes over the
-// pins of that chain on repositories that still exist, so that their collections count it as retaining.
+// A fork that releases a deleted ancestor may have copied any layer of the chain above it. It pins the empty
+// version 0 of the repositories that the chain pins and that still exist, so that their collections count it as retaining.
 
 const maxPinWalks = 4
 
 // pinGraph has the versions that each pin holds.
 type pinGraph map[catalog.PinKey][]uint64
 
-// findCopySources returns a claim of fork on each version of an undeleted repository that one of
+// findCopySources returns a claim of fork on version 0 of each undeleted repository that one of
 // the deleted repositories released pins, itself or through other deleted ones.
 func (l Leader) findCopySources(fork model.RepoID, released []model.RepoID) ([]catalog.PinClaim, error) {
 	var previous pinGraph
@@ -62,8 +62,8 @@ func (l Leader) walkPins(fork model.RepoID, released []model.RepoID) (pins pinGr
 			}
 			continue
 		}
-		for _, seq := range state.PinnedSeqs {
-			claims = append(claims, catalog.PinClaim{Key: catalog.PinKey{Parent: key.Parent, Fork: fork}, Seq: seq, IsDirect: true})
+		if len(state.PinnedSeqs) > 0 {
+			claims = append(claims, catalog.PinClaim{Key: catalog.PinKey{Parent: key.Parent, Fork: fork}, IsDirect: true})
 		}
 	}
 	return pins, claims, nil

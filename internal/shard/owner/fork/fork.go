@@ -114,6 +114,11 @@ func (l Leader) removePin(ctx context.Context, call *PinCall) (*actorapi.Empty, 
 	return nil, err
 }
 
+func (l Leader) unpinVersions(_ context.Context, call *unpinVersionsCall) (*actorapi.Empty, error) {
+	_, err := l.Propose(&catalog.Command{UnpinVersions: &call.Command})
+	return nil, err
+}
+
 func (l Leader) checkFork(ctx context.Context, call *CheckForkCall) (*checkForkResponse, error) {
 	response := new(checkForkResponse)
 	return response, l.ViewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {

@@ -152,47 +152,62 @@ func (s AncestorStates) CountDependents(fork *model.Repository) (counts []int) {
 	return counts
 }
 
-// findUnusedPins returns the pinned, deleted ancestors of which neither a fork nor its forks read a layer, and the layers that they do read.
-func (l Leader) findUnusedPins(id model.RepoID, ancestors AncestorStates) (unused []model.RepoID, required []catalog.PinClaim, err error) {
-	isKnown := false
-	err = l.viewRecoveredCatalog(l.Context, func(c *catalog.Catalog) {
-		if fork := c.GetRepository(id); !catalog.IsReleased(fork) {
-			required, isKnown = c.ListRequiredLayers(fork)
-		}
-	})
-	isRequired := map[model.RepoID]bool{}
-	for _, claim := range required {
-		isRequired[claim.Key.Parent] = true
-	}
-	if !isKnown {
-		return nil, nil, err
-	}
-	for ancestor, state := range ancestors {
-		if state.Phase == model.Deleted && len(state.PinnedSeqs) > 0 && !isRequired[ancestor] {
-			unused = append(unused, ancestor)
-		}
-	}
-	return unused, required, err
+// pinReview divides the pins of a fork by whether it or one of its forks reads their versions.
+type pinReview struct {
+	required []catalog.PinClaim
+	// unusedAncestors are deleted, and have no required layer. unusedVersions has the unread versions of the others.
+	unusedAncestors []model.RepoID
+	unusedVersions  []catalog.UnpinVersions
 }
 
-// ReleaseAncestors removes the pins on deleted ancestors that a fork no longer needs.
+func (r *pinReview) releasesNothing() bool { return len(r.unusedAncestors)+len(r.unusedVersions) == 0 }
+
+// findUnusedPins omits the pins of an undeleted fork on an undeleted ancestor, since their release would end its merges by sharing.
+func (l Leader) findUnusedPins(id model.RepoID, ancestors AncestorStates) (review pinReview, err error) {
+	isKnown, isDeleted := false, false
+	err = l.viewRecoveredCatalog(l.Context, func(c *catalog.Catalog) {
+		if fork := c.GetRepository(id); !catalog.IsReleased(fork) {
+			review.required, isKnown = c.ListRequiredLayers(fork)
+			isDeleted = fork.Phase == model.Deleted
+		}
+	})
+	if !isKnown {
+		return review, err
+	}
+	requiredSeqs := map[model.RepoID][]uint64{}
+	for _, claim := range review.required {
+		requiredSeqs[claim.Key.Parent] = append(requiredSeqs[claim.Key.Parent], claim.Seq)
+	}
+	for ancestor, state := range ancestors {
+		unusedSeqs := slices.DeleteFunc(slices.Clone(state.PinnedSeqs), func(seq uint64) bool { return seq == 0 || slices.Contains(requiredSeqs[ancestor], seq) })
+		switch {
+		case state.Phase == model.Deleted && len(state.PinnedSeqs) > 0 && requiredSeqs[ancestor] == nil:
+			review.unusedAncestors = append(review.unusedAncestors, ancestor)
+		case (state.Phase == model.Deleted || isDeleted) && len(unusedSeqs) > 0 && l.Config.Directory.GetClusterVersion() >= model.ClusterVersion6:
+			review.unusedVersions = append(review.unusedVersions, catalog.UnpinVersions{Key: catalog.PinKey{Parent: ancestor, Fork: id}, Seqs: unusedSeqs})
+		}
+	}
+	return review, err
+}
+
+// ReleaseAncestors removes the pins that neither a fork nor its forks need, if the fork or the pinned ancestor is deleted.
 func (l Leader) ReleaseAncestors(id model.RepoID, ancestors AncestorStates) error {
-	if unused, _, err := l.findUnusedPins(id, ancestors); len(unused) == 0 {
+	if review, err := l.findUnusedPins(id, ancestors); review.releasesNothing() {
 		return err
 	}
 	if _, err := l.Propose(&catalog.Command{FreezeLineage: &id}); err != nil {
 		return err
 	}
 	// From here on, the required layers can only become fewer.
-	unused, required, err := l.findUnusedPins(id, ancestors)
-	if len(unused) == 0 {
+	review, err := l.findUnusedPins(id, ancestors)
+	if review.releasesNothing() {
 		return err
 	}
-	sources, err := l.findCopySources(id, unused)
+	sources, err := l.findCopySources(id, review.unusedAncestors)
 	if err != nil {
 		return err
 	}
-	if isPinned, err := l.PinLayers(append(required, sources...)); !isPinned {
+	if isPinned, err := l.PinLayers(append(review.required, sources...)); !isPinned {
 		return err
 	}
 	voters := l.Group.GetStatus().Voters
@@ -200,9 +215,14 @@ func (l Leader) ReleaseAncestors(id model.RepoID, ancestors AncestorStates) erro
 		return status.Errorf(status.Unavailable, "shard %d has only %d voters", l.ShardID, len(voters))
 	}
 	err = l.service.extents.Bind(l.Leader).CheckCopies(l.Context, voters)
-	for _, ancestor := range unused {
+	for _, ancestor := range review.unusedAncestors {
 		if err == nil {
 			_, err = router.Call(l.Context, l.Router, UnpinMethod, &PinCall{Key: catalog.PinKey{Parent: ancestor, Fork: id}})
+		}
+	}
+	for _, versions := range review.unusedVersions {
+		if err == nil {
+			_, err = router.Call(l.Context, l.Router, unpinVersionsMethod, &unpinVersionsCall{Command: versions})
 		}
 	}
 	return err

@@ -87,6 +87,13 @@ var PinMethod = transport.NewMethod[PinCall, pinResponse](110).WithTimeout(trans
 
 var UnpinMethod = transport.NewMethod[PinCall, actorapi.Empty](111).WithTimeout(transport.ShortTimeout)
 
+// unpinVersionsMethod needs cluster version 6.
+var unpinVersionsMethod = transport.NewMethod[unpinVersionsCall, actorapi.Empty](149).WithTimeout(transport.ShortTimeout)
+
+type unpinVersionsCall struct{ Command catalog.UnpinVersions }
+
+func (c *unpinVersionsCall) FindShard(int) model.ShardID { return c.Command.Key.Parent.Shard() }
+
 var CheckForkMethod = transport.NewMethod[CheckForkCall, checkForkResponse](112).WithTimeout(transport.ShortTimeout)
 
 var pinUpdateMethod = transport.NewMethod[PinCall, pinResponse](192).WithTimeout(transport.WorkTimeout)

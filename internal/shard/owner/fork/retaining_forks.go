@@ -3,7 +3,6 @@ package fork
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -28,9 +27,6 @@ const (
 	// maxWalkPasses bounds how often a walk continues with the forks that have moved meanwhile.
 	maxWalkPasses = 8
 )
-
-// allVersions makes catalog.Catalog.ListRetainingForks return every fork.
-var allVersions = model.CollectedVersions{End: math.MaxUint64}
 
 // forkWalk visits each possible descendant of a repository once.
 type forkWalk struct {
@@ -61,7 +57,7 @@ func (l Leader) FindRetainingForks(ctx context.Context, repository *model.Reposi
 		walk.isIncomplete = c.GetPinRebuild().MayLackPins()
 		walk.claimIndexes = map[model.RepoID]uint64{state.ID: c.GetClaimIndex(state.ID)}
 		pinning = c.ListRetainingForks(state.ID, state.ID, state.Collected, maxRetainingForks)
-		return c.ListRetainingForks(state.ID, state.ID, allVersions, maxRetainingForks)
+		return c.ListRetainingForks(state.ID, state.ID, catalog.AllVersions, maxRetainingForks)
 	})
 	if err != nil {
 		return err
@@ -197,10 +193,10 @@ func (l Leader) visitRetainingForks(ctx context.Context, call *retainingCall) (*
 				return append(forks, c.ListRetainingForks(id, call.Ancestor, versions, maxRetainingForks-len(forks))...)
 			}
 			if call.HasCandidates {
-				response.Children = appendForks(response.Children, allVersions)
+				response.Children = appendForks(response.Children, catalog.AllVersions)
 			} else {
 				response.Children = appendForks(response.Children, call.Collected)
-				response.Candidates = appendForks(response.Candidates, allVersions)
+				response.Candidates = appendForks(response.Candidates, catalog.AllVersions)
 			}
 		}
 	})

@@ -70,6 +70,7 @@ func (s *Service) RegisterMethods() {
 	kernel.Handle(s.Feature, shardapi.ListForks, Leader.listForks)
 	kernel.Handle(s.Feature, ReadForksMethod, Leader.readForks)
 	kernel.Handle(s.Feature, UnpinMethod, Leader.removePin)
+	kernel.Handle(s.Feature, unpinVersionsMethod, Leader.unpinVersions)
 	kernel.Handle(s.Feature, CheckForkMethod, Leader.checkFork)
 	kernel.Handle(s.Feature, RebuildPinsMethod, Leader.rebuildPins)
 }

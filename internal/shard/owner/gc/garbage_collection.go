@@ -242,8 +242,11 @@ func (l Leader) NewCollectionRequest(repository *model.Repository, ancestors for
 // If it is deleted, its forks do the same.
 func (l Leader) ReviewLineage(repository *model.Repository) error {
 	id := repository.State.ID
+	if err := l.retireUnpinnedPacks(id); err != nil {
+		return err
+	}
 	ancestors, err := l.service.fork.Bind(l.Leader).DescribeAncestors(l.Context, repository)
-	if err == nil && ancestors.HasDeletedAncestor() {
+	if err == nil && (ancestors.HasDeletedAncestor() || repository.Phase == model.Deleted && len(ancestors) > 0) {
 		err = l.service.fork.Bind(l.Leader).ReleaseAncestors(id, ancestors)
 	}
 	if err != nil {
@@ -258,6 +261,9 @@ func (l Leader) ReviewLineage(repository *model.Repository) error {
 		return nil
 	}
 	state, err := l.service.fork.Bind(l.Leader).DescribeAncestor(l.Context, &fork.PinCall{Key: catalog.PinKey{Parent: id}})
+	if len(state.Forks) > catalog.MaxReviewedForks {
+		return err
+	}
 	for _, forkID := range state.Forks {
 		if err == nil && (catalog.PinKey{Fork: forkID}).GetKind() == catalog.ForkReference {
 			_, err = router.Call(l.Context, l.Router, fork.RequestReviewMethod, &fork.CheckForkCall{Fork: forkID})
