@@ -44,6 +44,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Running under systemd, in containers and behind proxies](design/deployment.md)
 - [Pack plans and derived clones](design/derived-clones.md)
 - [Every large file reserves its space while it is written](design/disk-reservations.md)
+- [A version stays on disk only while a fork reads it](design/erased-bytes.md)
 - [Large packs as files](design/extent-files.md)
 - [Damage to extents](design/extent-integrity.md)
 - [Failing each call of a write in turn](design/failed-calls.md)
@@ -437,6 +438,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An erased LFS file was still served](bugs/pruned-lfs-object-was-served.md)
 - [Pruning the refs of purged forks exceeded a worker's memory](bugs/pruning-memory.md)
 - [A purge with the id of a deleted repository left it restorable](bugs/purge-with-id-of-deleted-repository.md)
+- [Erased bytes stayed on disk although the search found no holder](bugs/purged-bytes-without-a-holder.md)
 - [A power loss brought back the database of a purged repository](bugs/purged-database-after-power-loss.md)
 - [An expired token could finish a push for hours](bugs/push-after-token-expiry.md)
 - [A token with `push_refs` chose the default branch](bugs/push-refs-chose-default-branch.md)
