@@ -11,15 +11,24 @@ import (
 )
 
 func TestSpool_stopsBeforeItsNodeRefusesWrites(t *testing.T) {
+	const expectedBytes = diskspace.SpoolAllowanceBytes + chunkBytes
 	store := startStores(t)[0]
-	store.space.disk = diskspace.NewFixedMonitor(diskspace.MinForTemporaryFiles + chunkBytes)
+	store.space.disk = diskspace.NewFixedMonitor(diskspace.MinForTemporaryFiles + expectedBytes)
 	spool := createSpool(t, store, nil)
-	count, err := spool.Write(make([]byte, diskspace.SpoolAllowanceBytes+chunkBytes))
+	count, err := spool.Write(make([]byte, expectedBytes+chunkBytes))
 	require.Equal(t, status.Overloaded, status.GetCode(err))
-	require.Equal(t, diskspace.SpoolAllowanceBytes, count)
+	require.EqualValues(t, expectedBytes, count)
 	require.NoError(t, store.space.disk.CheckFreeBytes(diskspace.MinForWrites))
 	spool.Remove()
 	require.Zero(t, store.space.spooledBytes.Load())
+}
+
+func TestSpool_exceedsItsWatermarkOnlyByItsAllowance(t *testing.T) {
+	store := startStores(t)[0]
+	store.space.disk = diskspace.NewFixedMonitor(diskspace.MinForTemporaryFiles + chunkBytes)
+	count, err := createSpool(t, store, nil).Write(make([]byte, diskspace.SpoolAllowanceBytes+chunkBytes))
+	require.Equal(t, status.Overloaded, status.GetCode(err))
+	require.Equal(t, diskspace.SpoolAllowanceBytes, count)
 }
 
 func TestPull_stopsAtItsWatermarkAndLeavesNoFile(t *testing.T) {
