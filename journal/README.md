@@ -459,6 +459,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A finished recovery was reported as still running](bugs/recovery-misses-new-voter.md)
 - [A forced recovery through a node with an old map banned a running node](bugs/recovery-through-an-old-map.md)
 - [A refused refresh had already changed refs](bugs/refresh-checks-settings-first.md)
+- [A refused removal had banned a disk](bugs/refusal-after-ban.md)
 - [A refused request was applied](bugs/refusal-after-commit.md)
 - [Gateways refused requests while a node returned](bugs/refusals-during-return.md)
 - [A creation got 401, but was applied without an audit record](bugs/refused-creation-applied.md)

@@ -23,13 +23,14 @@ const (
 
 // ForceRecover bans the disks of the named nodes, and makes every shard continue without them. Writes and
 // extents that only they had are lost. It changes nothing unless every other member answers, and those are at least survivorCount.
-func (s *Service) ForceRecover(ctx context.Context, names []string, survivorCount int) error {
+func (s *Service) ForceRecover(ctx context.Context, names []string, survivorCount int) (err error) {
 	ctx = context.WithoutCancel(ctx)
 	var lost []model.NodeID
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		lost = append(lost, model.NewNodeID(name))
 	}
 	surveyed := s.surveyNodes(ctx, lost)
+	defer func() { err = surveyed.convertError(err) }()
 	for _, name := range names {
 		if err := surveyed.checkLost(name); err != nil {
 			return err

@@ -42,8 +42,18 @@ type lossCommand struct {
 	// lost has the nodes that the command names.
 	lost         []model.NodeID
 	hasStoredBan bool
+	// mayBeApplied is set before the first record is stored, and once a removal has committed.
+	mayBeApplied bool
 	// recoveryIDs has the id of the record that permits each shard to reopen.
 	recoveryIDs map[model.ShardID]string
+}
+
+// convertError returns the error of the command, whose last step has returned err. A ban is permanent, so no refusal may follow one.
+func (c *lossCommand) convertError(err error) error {
+	if err != nil && c.mayBeApplied {
+		return status.MarkOutcomeUnknown(err)
+	}
+	return err
 }
 
 // surveyNodes asks every member. It first copies the newest map that any of them has, so that it overlooks none.
@@ -151,6 +161,7 @@ func (s *Service) newRecoveryRecord(surveyed *survey) recoveryRecord {
 // banDisks is the first barrier if nodes has every survivor.
 func (s *Service) banDisks(ctx context.Context, surveyed *survey, nodes []model.NodeID) error {
 	if !surveyed.hasStoredBan {
+		surveyed.mayBeApplied = true
 		if err := s.banFormerDisks(ctx, surveyed); err != nil {
 			return err
 		}

@@ -12,13 +12,14 @@ import (
 // RecreateShard starts an empty history for a shard of which no replica has data, and returns once it has a
 // leader. It bans the former disks of its holders. The system shard is refilled from that leader's cached map.
 // survivorCount is the expected number of running nodes. It may be 0 if the system shard has a leader, whose map has every member.
-func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID, survivorCount int) error {
+func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID, survivorCount int) (err error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stepTimeout)
 	defer cancel()
 	if shardCount := len(s.getMap().Shards); int(shard) >= shardCount {
 		return status.Errorf(status.NotFound, "shard %d does not exist; the last shard is %d", shard, shardCount-1)
 	}
 	surveyed := s.surveyNodes(ctx, nil)
+	defer func() { err = surveyed.convertError(err) }()
 	for _, replica := range surveyed.listRunningHolders(shard) {
 		if replica.HasData {
 			return s.newHasDataError(replica.Node, shard)

@@ -52,11 +52,12 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 // ForceRemoveNode removes a node, and bans its disk unless it answers. It returns once every shard that has another copy
 // has resumed without the node. That includes the system shard, so it needs no placement leader at first.
 // The exemption is not stored in the map, because it must not apply to a later restart.
-func (s *Service) ForceRemoveNode(ctx context.Context, name string) error {
+func (s *Service) ForceRemoveNode(ctx context.Context, name string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
 	defer cancel()
 	node, request := model.NewNodeID(name), &nodeRequest{Name: name, AcceptsDataLoss: true}
 	first := s.surveyNodes(ctx, []model.NodeID{node})
+	defer func() { err = first.convertError(err) }()
 	isUnreachable := first.view.GetNode(node) != nil && !first.responded[node]
 	return retryTransientErrors(ctx, func(ctx context.Context) (err error) {
 		var blocked []model.ShardID
@@ -67,6 +68,7 @@ func (s *Service) ForceRemoveNode(ctx context.Context, name string) error {
 		}
 		_, err = callLeader(ctx, s, model.SystemShard, removeNodeMethod, request)
 		if err == nil && !isUnreachable { // Otherwise the ban tells every survivor not to wait for the node.
+			first.mayBeApplied = true
 			err = s.distributeRemoval(ctx, name)
 		}
 		if len(blocked) == 0 || err != nil && !isUnanswered(err) {
