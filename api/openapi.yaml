@@ -755,7 +755,7 @@ components:
         require_lfs_objects: { $ref: "#/components/schemas/RequireLFSObjects" }
         max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
-        size_bytes: { type: integer, format: int64, description: "One copy of its own packs." }
+        size_bytes: { type: integer, format: int64, description: "One copy of its own packs and LFS objects." }
         inherited_bytes: { type: integer, format: int64, description: "The packs shared with ancestors." }
         token: { type: string, description: "Returned by create and fork." }
         token_expires_at: { type: string, format: date-time }
@@ -839,7 +839,7 @@ components:
       properties:
         removed_objects: { type: integer, format: int64, description: Without the inherited objects that were only hidden. }
         removed_bytes: { type: integer, format: int64 }
-        size_bytes: { type: integer, format: int64, description: The size of the repository's own packs afterwards. }
+        size_bytes: { type: integer, format: int64, description: The size of the repository's own packs and LFS objects afterwards. }
         retaining_forks: { type: integer, description: "An upper bound of the forks, at any depth, that have objects which this or an earlier collection removed. It includes every fork that may have a copy. 20,000 means that the count is incomplete." }
         retaining_fork_names: { type: array, items: { type: string }, description: "The first 1,000 forks that keep a version of the repository with such objects on disk, are not deleted, and that the token may list. Absent if there are none. The object search finds the forks with copies." }
         retaining_deleted_forks: { type: array, items: { $ref: "#/components/schemas/RepositoryReference" }, description: The same for the restorable forks. }

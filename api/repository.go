@@ -33,8 +33,8 @@ type Repository struct {
 	// RequireLFSObjects rejects a write that adds a pointer to an LFS object that the repository lacks.
 	RequireLFSObjects bool              `json:"require_lfs_objects"`
 	Labels            map[string]string `json:"labels,omitempty"`
-	// SizeBytes is the size of one copy of the repository's own packs. InheritedBytes is the
-	// size of the packs that it shares with its ancestors.
+	// SizeBytes is the size of one copy of the repository's own packs and LFS objects. InheritedBytes is the
+	// size of those that it shares with its ancestors.
 	SizeBytes      int64 `json:"size_bytes"`
 	InheritedBytes int64 `json:"inherited_bytes"`
 	// MaxBytes limits SizeBytes. It is the cluster's default unless a request has set it.

@@ -37,7 +37,7 @@ class Repository(Model):
     """
     labels: dict[str, str] = Field(default={})
     size_bytes: int
-    """One copy of its own packs."""
+    """One copy of its own packs and LFS objects."""
     inherited_bytes: int
     """The packs shared with ancestors."""
     token: str | None = Field(default=None, repr=False)
@@ -66,7 +66,7 @@ class GarbageCollection(Model):
     """Without the inherited objects that were only hidden."""
     removed_bytes: int
     size_bytes: int
-    """The size of the repository's own packs afterwards."""
+    """The size of the repository's own packs and LFS objects afterwards."""
     retaining_forks: int
     """An upper bound of the forks, at any depth, that have objects which this or an earlier collection
     removed. It includes every fork that may have a copy. 20,000 means that the count is incomplete.
