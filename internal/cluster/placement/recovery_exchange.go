@@ -42,7 +42,7 @@ func (s *Service) adoptRecoveries(peer *nodeRecoveries) error {
 	if ban := records.findBan(peer.Node, recoveryRecords(peer.Records).listIDs()); ban != nil {
 		return status.Errorf(status.Conflict, "recovery %s has banned the disk of node %s", ban.ID, peer.Node.Name)
 	}
-	if records.isReplacement(peer) {
+	if records.isReplacement(peer, s.Identity) {
 		return status.Errorf(status.Conflict, "the disk of node %s has joined another recovery of this cluster", peer.Node.Name)
 	}
 	return s.storeRecoveries(peer.Records)

@@ -60,13 +60,15 @@ func (records recoveryRecords) findBan(node plan.Identity, storedIDs []string) *
 }
 
 // isReplacement reports whether peer runs on another disk than the one that records admit under its name. That is so if it
-// lacks one of them, and has a further record that it can only have copied onto an empty disk.
-func (records recoveryRecords) isReplacement(peer *nodeRecoveries) bool {
+// lacks one of them, and has a further record that it can only have copied onto an empty disk. The ban of its former disk
+// counts only if its records also ban self, because concurrent commands can leave two members with the only copy of one each.
+func (records recoveryRecords) isReplacement(peer *nodeRecoveries, self plan.Identity) bool {
+	node, peerRecords := model.NewNodeID(peer.Node.Name), recoveryRecords(peer.Records)
+	bansSelf := peerRecords.findBan(self, records.listIDs()) != nil
 	isCopiedWhenEmpty := func(record recoveryRecord) bool {
-		return !slices.Contains(record.Members, model.NewNodeID(peer.Node.Name))
+		return !slices.Contains(record.Members, node) && (bansSelf || !slices.Contains(record.listAdmittedNodes(), node))
 	}
-	return len(records.omit(recoveryRecords(peer.Records).listIDs())) > 0 &&
-		slices.ContainsFunc(recoveryRecords(peer.Records).omit(records.listIDs()), isCopiedWhenEmpty)
+	return len(records.omit(peerRecords.listIDs())) > 0 && slices.ContainsFunc(peerRecords.omit(records.listIDs()), isCopiedWhenEmpty)
 }
 
 // hasLost reports whether a record names the process node as lost. A later process of that name has had an empty disk.

@@ -110,6 +110,24 @@ func TestService_AdoptRecoveries_ignoresAReplacementFromAnAbandonedRecovery(t *t
 	require.Equal(t, []string{"return"}, s.Directory.getRecoveries().ids)
 }
 
+// Two concurrent commands can leave each of two nodes with the only copy of the ban of its former disk.
+func TestService_AdoptRecoveries_mergesTheBansOfFormerDisks(t *testing.T) {
+	s := startService(t, "self")
+	require.NoError(t, s.Close())
+	s = &Service{Config: s.Config, hadDataAtStart: true}
+	s.OnRejected = func(err error) { t.Errorf("a healthy disk is banned: %v", err) }
+	s.Directory = openTestDirectory(t, t.TempDir(), model.NewNodeID("self"))
+	peer := plan.Identity{Name: "peer", StartedAt: 2}
+	s.Directory.addRecoveries(recoveryRecords{{ID: "ours", Members: nodeIDs{model.NewNodeID(peer.Name)}, Emptied: []plan.Identity{s.Identity}}})
+
+	abandoned := recoveryRecords{{ID: "abandoned", Members: nodeIDs{model.NewNodeID("survivor")}, Emptied: []plan.Identity{peer}}}
+	require.Equal(t, status.Conflict, status.GetCode(s.adoptRecoveries(&nodeRecoveries{Node: peer, Records: abandoned})))
+
+	concurrent := recoveryRecords{{ID: "theirs", Members: nodeIDs{model.NewNodeID("self")}, Emptied: []plan.Identity{peer}}}
+	require.NoError(t, s.adoptRecoveries(&nodeRecoveries{Node: peer, Records: concurrent}))
+	require.Equal(t, []string{"ours", "theirs"}, s.Directory.getRecoveries().ids)
+}
+
 func TestService_BanDisks_neverBansTheDiskOfARunningNodeThatRestarts(t *testing.T) {
 	t.Parallel()
 	services := startSystemShard(t)
