@@ -254,6 +254,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [`compare` ignored the base name in a tie](bugs/compare-rename-tie.md)
 - [`compare` and `diff` answered 404 for the empty tree](bugs/compare-with-empty-tree.md)
 - [Concurrent `init` commands split a cluster](bugs/concurrent-init.md)
+- [Concurrent `recreate-shard` commands split the cluster](bugs/concurrent-recreations-split-cluster.md)
 - [A conflicting landing got 504 in a rolling restart](bugs/conflict-in-rolling-restart.md)
 - [A lost compare-and-swap lacked `current_tip`](bugs/conflict-without-current-tip.md)
 - [A copy landed although the branch had its original](bugs/copy-below-the-base.md)
@@ -535,6 +536,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A running collection outlasted the revocation of its token](bugs/revocation-during-collection.md)
 - [A partial revocation had two audit records](bugs/revocation-with-two-audit-records.md)
 - [A new landing gets an unknown outcome if its branch is rewound during the push](bugs/rewound-landing-outcome.md)
+- [A restore by root broke the scheduled `backup delete`](bugs/root-restore-blocks-timer.md)
 - [A recovery did not restore token issuances or the pins of copied objects](bugs/rows-lost-in-recovery.md)
 - [A salvage reported success for a guessed lineage](bugs/salvage-guessed-lineage.md)
 - [A salvage trusted versions that no record described](bugs/salvage-inferred-versions.md)

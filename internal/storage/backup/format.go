@@ -28,7 +28,6 @@ const (
 	manifestDirectory   = "manifests"
 	checkpointDirectory = "checkpoints"
 	lockDirectory       = "locks"
-	markerDirectory     = "restores"
 )
 
 // bundleID is random.

@@ -15,8 +15,11 @@ import (
 // markerLifetime is how long an interrupted restore can be continued, which is as long as a cluster keeps its imports.
 const markerLifetime = 7 * 24 * time.Hour
 
-// markerPattern matches restores/BACKUP_ID_KEY_START.
-var markerPattern = regexp.MustCompile(`^restores/([^_]+)_([0-9a-f]{32})_(\d{1,18})$`)
+// markerPrefix is in a directory that Create has made. If a restore by root made one, the store's owner could not list it.
+const markerPrefix = lockDirectory + "/restore-"
+
+// markerPattern matches markerPrefix and BACKUP_ID_KEY_START.
+var markerPattern = regexp.MustCompile("^" + markerPrefix + `([^_]+)_([0-9a-f]{32})_(\d{1,18})$`)
 
 // storedMarker is an object that stands for a running or interrupted restore. Delete keeps its backup.
 type storedMarker struct {
@@ -34,7 +37,7 @@ func computeMarkerKey(clusterID, requestedID string, options *RestoreOptions) st
 }
 
 func listMarkers(ctx context.Context, store objectstore.Store) (markers []storedMarker, _ error) {
-	objects, err := store.List(ctx, markerDirectory)
+	objects, err := store.List(ctx, lockDirectory)
 	for _, object := range objects {
 		if match := markerPattern.FindStringSubmatch(object.Name); match != nil {
 			startedAt, _ := strconv.ParseInt(match[3], 10, 64) // The pattern bounds the number.
@@ -65,7 +68,7 @@ func writeRestoreMarker(ctx context.Context, store objectstore.Store, clusterID 
 	if marker.backupID, err = selectBackupID(ids, options.ID); err != nil {
 		return nil, err
 	}
-	marker.Name = fmt.Sprintf("%s/%s_%s_%d", markerDirectory, marker.backupID, marker.key, marker.startedAt)
+	marker.Name = fmt.Sprintf("%s%s_%s_%d", markerPrefix, marker.backupID, marker.key, marker.startedAt)
 	others, err := listMarkers(ctx, store)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,10 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"path"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,6 +13,8 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
+	"gitfleet/internal/storage/objectstore"
+	"gitfleet/internal/support/knownbug"
 )
 
 // interruptRestore cancels a restore of the newest backup after its second repository.
@@ -137,4 +142,44 @@ func TestRestore_needsTheClusterVersionAtTheEndOfTheBackup(t *testing.T) {
 		require.Equal(t, hasRisen, len(target.records) == 0)
 		require.Len(t, store.contents, 2, "expected a manifest and its bundle")
 	}
+}
+
+// A directory has mode 0700, so the owner of the store could not list one that a restore by root has created.
+func TestRestore_createsNoDirectoryInTheStore(t *testing.T) {
+	directory := t.TempDir()
+	store, err := objectstore.Open(directory, objectstore.S3Config{})
+	require.NoError(t, err)
+	createBackup(t, newFilledCluster(1), store, false)
+	expectedPaths, err := filepath.Glob(filepath.Join(directory, "*"))
+	require.NoError(t, err)
+	_, err = Restore(t.Context(), newModelCluster(), store, RestoreOptions{Log: discardLog})
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	require.NoError(t, err)
+	require.Equal(t, expectedPaths, paths)
+}
+
+type readOnlyStore struct{ objectstore.Store }
+
+func (readOnlyStore) Put(context.Context, string, []byte) error { return fs.ErrPermission }
+
+func TestDelete_knownIssueRemovesTheBackupOfARestoreWithoutWriteAccess(t *testing.T) {
+	target, store := newModelCluster(), newMemoryStore()
+	createBackup(t, newFilledCluster(1), store, false)
+	var deletion *Deletion
+	var deleteErr error
+	target.beforeCall = func(operation string) error {
+		if operation == backupapi.BeginOperation {
+			if _, deleteErr = Create(t.Context(), newFilledCluster(1), store, CreateOptions{IsFull: true, Log: discardLog}); deleteErr == nil {
+				deletion, deleteErr = Delete(t.Context(), store, DeleteOptions{KeptCount: 1})
+			}
+		}
+		return nil
+	}
+	report, err := Restore(t.Context(), target, readOnlyStore{store}, RestoreOptions{Log: discardLog})
+	require.NoError(t, errors.Join(err, deleteErr))
+	require.Equal(t, 1, int(report.RestoredCount+report.FailedCount))
+	knownbug.ExpectFailure(t, "delete removes the backup that a restore without write access is reading", func(t require.TestingT) {
+		require.Empty(t, deletion.Deleted)
+	})
 }

@@ -1,0 +1,8 @@
+# A restore by root broke the scheduled `backup delete`
+
+- **Found by** an independent model-run check of the [restore markers](restore-beside-the-timer.md), which had caused it. No release has it.
+- **Symptom:** After `sudo gitfleet backup restore` from a directory store of another user, every `delete` and `restore` of that user failed with "permission denied".
+- **Cause:** The first restore created the directory `restores`, with mode 0700.
+- **Invariant:** A restore leaves nothing that the store's owner cannot list or remove.
+- **Fix:** The markers are in `locks`, which `create` has made. Their names match no lock.
+- **Test:** `TestRestore_createsNoDirectoryInTheStore`.
