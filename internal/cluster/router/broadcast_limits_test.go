@@ -223,5 +223,7 @@ func TestRevokeToken_finishesAfterItsClientHasDisconnected(t *testing.T) {
 		return true, nil
 	}}
 	require.NoError(t, startDefaultShards(t, shards.registerMethods).RevokeToken(ctx, model.NewTokenID(model.SystemShard), 1, nil, nil))
+	shards.mutex.Lock()
+	defer shards.mutex.Unlock()
 	require.Len(t, shards.isRevoked, placement.DefaultShardCount)
 }
