@@ -195,6 +195,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Results of long test runs](measurements/test-results.md)
 - [Three recorded hangs that do not reproduce](measurements/unexplained-stalls.md)
 - [What the upgrade tests cover](measurements/upgrade-test-coverage.md)
+- [An independent check of the fixes of workspaces, LFS and imports](measurements/workspace-and-lfs-check.md)
 
 ## Bugs
 
@@ -605,9 +606,12 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Git with `http.userAgent` resent a push through the shipped haproxy](bugs/user-agent-resends-push.md)
 - [A directory with 300,000 subdirectories could not be cloned](bugs/wide-directory.md)
 - [Workspaces uploaded decrypted files, and failed after interruptions](bugs/workspace-filters-and-interruptions.md)
+- [A branched rollout omitted amended work if its parent was no fork](bugs/workspace-fork-after-amend.md)
 - [A branched rollout exposed the solution, and a workspace's patch was wrong](bugs/workspace-fork-and-patch.md)
 - [Workspaces deleted and uploaded ignored files](bugs/workspace-ignored-files.md)
+- [A restore left LFS pointers in place of saved files](bugs/workspace-restore-left-lfs-pointers.md)
 - [A killed restore could not be repeated, and none worked without hard links](bugs/workspace-restore-locks.md)
+- [A prune made a save upload every LFS file as a blob](bugs/workspace-save-beside-prune.md)
 - [A restored workspace had the wrong history](bugs/workspace-shallow-history.md)
 - [Saves kept old content, failed on one file, or could not be restored](bugs/workspace-stale-and-omitted-files.md)
 - [A write token multiplies its quota by forking](bugs/write-token-multiplies-quota.md)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/prerequisite"
 )
 
@@ -84,6 +86,13 @@ func TestRestore_removesOnlyTheLocksOfAKilledRestore(t *testing.T) {
 			target.requireRestore(source, true)
 			target.run("rm .git/refs/heads/foreign.lock; touch .git/index.lock")
 			_, err := target.restore(true)
+			require.ErrorContains(t, err, "lock the index")
+
+			// After a kill, the user removes the lock and starts git commit, whose lock has the new index.
+			target.run("rm .git/index.lock")
+			require.True(t, target.killRestore("update-ref", ""))
+			target.run("rm .git/index.lock; cp .git/index .git/index.lock")
+			_, err = target.restore(true)
 			require.ErrorContains(t, err, "lock the index")
 		})
 	}
@@ -255,6 +264,68 @@ func TestRestore_downloadsNoLFSObjectThatTheCloneThatSavedLacked(t *testing.T) {
 		source.save()
 		target.requireRestore(source, false)
 	}
+}
+
+func TestRestore_writesLFSContentWithAnySettingsOfTheClone(t *testing.T) {
+	prerequisite.RequireProgram(t, "git-lfs")
+	for name, test := range map[string]struct{ sourceScript, targetOptions, variable string }{
+		"variable":        {variable: "GIT_LFS_SKIP_SMUDGE=1"},
+		"skipping filter": {targetOptions: `-c filter.lfs.process='git-lfs filter-process --skip'`},
+		"included paths":  {targetOptions: "-c lfs.fetchinclude=other"},
+		"excluded paths":  {sourceScript: "git config -f .lfsconfig lfs.fetchexclude '*.bin'"},
+		"local attribute": {sourceScript: "mkdir -p .git/info; echo '*.dat filter=lfs' > .git/info/attributes; echo rows > new.dat"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			origin := newConvertedOrigin(t, t.TempDir())
+			source, target := origin.clone(lfsOptions), origin.clone(lfsOptions+" "+test.targetOptions)
+			source.run("echo trained > new.bin; " + test.sourceScript)
+			require.Empty(t, source.save().Omitted)
+			options := target.getOptions()
+			options.Environment = append(options.Environment, strings.Fields(test.variable)...)
+			result, err := Restore(t.Context(), options, false)
+			require.NoError(t, err)
+			require.Equal(t, source.readState(), target.readState(), result.Warnings)
+		})
+	}
+}
+
+func TestRestore_failsIfAnLFSObjectIsUnavailable(t *testing.T) {
+	t.Parallel()
+	prerequisite.RequireProgram(t, "git-lfs")
+	origin := newConvertedOrigin(t, t.TempDir())
+	source, target := origin.clone(lfsOptions), origin.clone(lfsOptions+" -c lfs.skipdownloaderrors=true -c filter.lfs.required=false")
+	source.run("echo trained > new.bin")
+	source.save()
+	origin.run("mv lfs/objects lfs/unavailable")
+	_, err := target.restore(false)
+	require.ErrorContains(t, err, "repeat it with --force")
+	origin.run("rm -rf lfs/objects; mv lfs/unavailable lfs/objects")
+	target.requireRestore(source, true)
+}
+
+func TestSave_uploadsAnLFSObjectAgainAfterAPrune(t *testing.T) {
+	t.Parallel()
+	prerequisite.RequireProgram(t, "git-lfs")
+	origin := newConvertedOrigin(t, t.TempDir())
+	source := origin.clone(lfsOptions)
+	source.run("echo trained > new.bin")
+	saved, err := source.runSubprocess("save", `case "$*" in *--force-with-lease*) if mkdir .git/once 2> /dev/null; then
+		grep -rl trained '`+origin.directory+`/lfs/objects' | xargs rm; echo '`+protocol.MissingLFSObjectReason+`' >&2; exit 1; fi; esac`)
+	require.NoError(t, err)
+	require.Empty(t, saved.Omitted)
+	require.NotContains(t, origin.run("git cat-file --batch-all-objects --batch"), "weights")
+	origin.clone(lfsOptions).requireRestore(source, false)
+}
+
+func TestKnownIssue_patchLacksAnUnstagedLFSPointer(t *testing.T) {
+	origin := startTest(t)
+	source := origin.clone("")
+	source.run(printPointer + " > sample.wav")
+	paths := origin.run("git ls-tree --name-only " + source.save().Commit)
+	knownbug.ExpectFailure(t, "the patch of a workspace lacks an unstaged LFS pointer", func(t require.TestingT) {
+		require.Contains(t, paths, "sample.wav")
+	})
 }
 
 func TestSave_withholdsNewContentIfItsFilterIsNotConfigured(t *testing.T) {

@@ -69,10 +69,15 @@ func (r *restoration) applySmudgeFilters() error {
 		return err
 	}
 	filters, isPointer := values.listFilters(), buildSet(append(listPointerPaths(r.savedDetails), r.savedDetails[kindUnsmudged]...))
-	var entries []indexEntry
+	hasLFSContent := buildSet(r.savedDetails[kindLFSContent])
+	var entries, lfsEntries []indexEntry
 	var unfilteredPaths []string
 	for _, entry := range r.savedFiles {
 		switch filter := attributes[entry.path].filter; {
+		case hasLFSContent[entry.path] && filters[lfsFilter]:
+			lfsEntries = append(lfsEntries, entry)
+		case hasLFSContent[entry.path]:
+			unfilteredPaths = append(unfilteredPaths, entry.path)
 		case filter == "" || isPointer[entry.path] || slices.Contains(r.savedDetails[kindBypassedFilter], filter):
 		case filters[filter]:
 			entries = append(entries, entry)
@@ -84,9 +89,17 @@ func (r *restoration) applySmudgeFilters() error {
 		r.warnings = append(r.warnings, "this clone lacks the filter of "+formatNames(unfilteredPaths)+
 			", so they have their stored form, such as an LFS pointer")
 	}
+	if err := checkOutEntries(git, entries); err != nil {
+		return err
+	}
+	return r.checkOutLFSContent(git, values, lfsEntries)
+}
+
+// checkOutEntries adds entries to the index of git, and overwrites their files.
+func checkOutEntries(git gitRunner, entries []indexEntry) error {
 	if err := git.setIndexEntries(entries); err != nil {
 		return err
 	}
-	_, err = git.withInput(joinRecords(listPaths(entries), "\x00")).run("checkout-index", "--force", "-z", "--stdin")
+	_, err := git.withInput(joinRecords(listPaths(entries), "\x00")).run("checkout-index", "--force", "-z", "--stdin")
 	return err
 }

@@ -53,15 +53,24 @@ func SelectForkRefs(ctx context.Context, cluster *client.Client, parent, name st
 		if input.ForkPoint, err = cluster.FindMergeBase(ctx, parent, defaultBranch, saved.ID); err != nil && client.GetCode(err) != client.CodeNotFound {
 			return err
 		}
-	} else if base, err := cluster.FindMergeBase(ctx, parent, input.ForkPoint, saved.ID); err != nil {
-		return err
-	} else if base != input.ForkPoint {
-		if !isExplicit {
-			if err := checkAmendment(ctx, cluster, parent, input.ForkPoint, input.Refs[defaultBranch]); err != nil {
+		// An amend of the only commit of a shallow clone leaves no common ancestor.
+		if err == nil && input.ForkPoint == "" && len(m.shallowCommits) > 0 {
+			input.ForkPoint = m.shallowCommits[0]
+		}
+	}
+	if input.ForkPoint != "" {
+		base, err := cluster.FindMergeBase(ctx, parent, input.ForkPoint, saved.ID)
+		if err != nil {
+			return err
+		}
+		if base != input.ForkPoint {
+			input.Refs[forkPointRef] = input.ForkPoint
+		}
+		if base != input.ForkPoint && !isExplicit {
+			if err := checkAmendment(ctx, cluster, parent, input.ForkPoint, m.listTips()); err != nil {
 				return fmt.Errorf("workspace %s: %w", name, err)
 			}
 		}
-		input.Refs[forkPointRef] = input.ForkPoint
 	}
 	// A clone need not have the default branch, but a fork does.
 	input.Refs[defaultBranch] = cmp.Or(input.Refs[defaultBranch], input.ForkPoint, m.getHeadCommit())
@@ -71,14 +80,14 @@ func SelectForkRefs(ctx context.Context, cluster *client.Client, parent, name st
 	return nil
 }
 
-// checkAmendment returns nil if the history of tip has a rewritten form of forkPoint, which keeps its author and date.
+// checkAmendment returns nil if the history of tips has a rewritten form of forkPoint, which keeps its author and date.
 // Any other commit that the workspace does not reach could be the solution, as in a whole fork with an older task.
-func checkAmendment(ctx context.Context, cluster *client.Client, parent, forkPoint, tip string) error {
+func checkAmendment(ctx context.Context, cluster *client.Client, parent, forkPoint string, tips []string) error {
 	original, err := cluster.GetCommit(ctx, parent, forkPoint)
 	if err != nil {
 		return err
 	}
-	if tip != "" {
+	for _, tip := range tips {
 		for commit, err := range cluster.ListCommitRange(ctx, parent, forkPoint, tip) {
 			if err != nil || commit.Author.FormatHeader() == original.Author.FormatHeader() {
 				return err

@@ -132,6 +132,7 @@ const (
 	kindAssumeUnchanged = "assume-unchanged"
 	kindDirectory       = "directory"       // A directory without stored files.
 	kindPointer         = "lfs-pointer"     // The value is an encoded pointerFile.
+	kindLFSContent      = "lfs-content"     // A file that has the content of the LFS object to which its blob points.
 	kindBypassedFilter  = "bypassed-filter" // The value is the name of a filter whose files have their content.
 	kindUnsmudged       = "unsmudged"       // A file that a restore does not pass through its filter, such as an LFS pointer.
 	kindCRLF            = "crlf"            // A file that has CRLF in place of each LF of its blob.
@@ -161,7 +162,7 @@ func parseDetails(text string) (details, error) {
 		switch kind {
 		case kindConflict, kindIntentToAdd:
 			isValid = isWorkingTreePath(parseIndexEntry(value).path)
-		case kindSkipWorktree, kindAssumeUnchanged, kindUnsmudged, kindCRLF:
+		case kindSkipWorktree, kindAssumeUnchanged, kindUnsmudged, kindLFSContent, kindCRLF:
 			isValid = isWorkingTreePath(value)
 		case kindPointer:
 			_, isValid = parsePointerFile(value)

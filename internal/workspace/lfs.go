@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"gitfleet/internal/git/lfs"
@@ -22,6 +23,26 @@ func (c *clone) uploadLFSObjects(commit string, allowsIncomplete bool) bool {
 	values, _ := c.getConfiguration() // The save has read it.
 	_, err := git.run("lfs", "version")
 	return err != nil && !values.hasFilter(lfsFilter)
+}
+
+// checkOutLFSContent writes the objects of the pointers in entries. It overrides each setting that would leave a pointer,
+// and supplies the attribute, which the clone that saved may have had outside its working tree.
+func (c *clone) checkOutLFSContent(git gitRunner, values configuration, entries []indexEntry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	attributesPath := filepath.Join(c.temporaryDirectory, "lfs-attributes")
+	if err := os.WriteFile(attributesPath, []byte("* filter="+lfsFilter+"\n"), 0o666); err != nil {
+		return err
+	}
+	for _, key := range []string{"filter.lfs.process", "filter.lfs.smudge"} {
+		if before, after, isSkipped := strings.Cut(values[key], " --skip"); isSkipped { // git lfs install --skip-smudge
+			git = git.withSettings(key + "=" + before + after)
+		}
+	}
+	git = git.withVariables("GIT_LFS_SKIP_SMUDGE=0", "GIT_LFS_SKIP_DOWNLOAD_ERRORS=0").withSettings("core.attributesFile="+attributesPath,
+		"filter.lfs.required=true", "lfs.fetchinclude=", "lfs.fetchexclude=", "lfs.skipdownloaderrors=false")
+	return checkOutEntries(git, entries)
 }
 
 // readLFSPointer returns the content of the file at path if that is an LFS pointer, and otherwise "".

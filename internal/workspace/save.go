@@ -16,6 +16,9 @@ import (
 // maxPushAttempts bounds the retries of a save while other clones save under the same name.
 const maxPushAttempts = 20
 
+// maxLFSUploadAttempts bounds the attempts of a save whose LFS objects a prune removes between their upload and the push.
+const maxLFSUploadAttempts = 3
+
 // Options select a clone and a workspace.
 type Options struct {
 	// Directory is any directory in the clone's working tree. Empty means the current one.
@@ -54,8 +57,14 @@ func Save(ctx context.Context, options Options) (*Result, error) {
 	}
 	filters := values.listFilters()
 	result, err := c.saveWithFilters(filters, details{})
+	isRejected := func() bool {
+		return err != nil && filters[lfsFilter] && strings.Contains(err.Error(), protocol.MissingLFSObjectReason)
+	}
+	for attempt := 1; attempt < maxLFSUploadAttempts && isRejected(); attempt++ {
+		result, err = c.saveWithFilters(filters, details{})
+	}
 	// If origin does not get the LFS objects, it can still get the content of the LFS files.
-	if isRejected := err != nil && strings.Contains(err.Error(), protocol.MissingLFSObjectReason); errors.Is(err, errLFSUpload) || isRejected && filters[lfsFilter] {
+	if errors.Is(err, errLFSUpload) || isRejected() {
 		delete(filters, lfsFilter)
 		return c.saveWithFilters(filters, details{kindBypassedFilter: {lfsFilter}, kindOmitted: {
 			"some or all Git LFS objects of commits and of the index, because git lfs push failed; the LFS files in the working tree are stored with their content",

@@ -254,6 +254,7 @@ func (s *snapshot) writeTrees(isSparse map[string]bool) (err error) {
 func (s *snapshot) withholdFilteredPointer(name string) error {
 	pointer := readLFSPointer(s.getPath(name))
 	if pointer == "" {
+		s.details.add(kindLFSContent, name)
 		return nil
 	}
 	if isKnown, err := s.isKnown(s.computeBlobID(pointer)); isKnown || err != nil {

@@ -82,6 +82,17 @@ func TestForkWorkspace_keepsTheTaskAndHidesTheSolution(t *testing.T) {
 		requireRollout(name+"-2", name+"-3")
 	}
 
+	renamed := runJSON[api.Repository](cli, "repo", "fork", "eval/base", "eval/renamed", "--commit="+task)
+	runInSandbox(t, testcluster.CloneWorkTree(t, renamed.GetAuthenticatedRemote()), "git branch -m work; "+fmt.Sprintf(work, "--amend"))
+	requireRollout("eval/renamed", "eval/renamed-2")
+
+	// This parent has no fork point, and its default branch has no ancestor in common with the workspace.
+	root := f.Nodes[0].CreateRepository("eval/root")
+	source.RunGit("push", root.GetAuthenticatedRemote(), "task:main")
+	runInSandbox(t, testcluster.CloneWorkTree(t, root.GetAuthenticatedRemote(), "--depth=1"), fmt.Sprintf(work, "--amend"))
+	source.RunGit("push", root.GetAuthenticatedRemote(), "main")
+	requireRollout("eval/root", "eval/root-2")
+
 	// These workspaces lack the default branch. The first parent has no fork point, and that of the second is the solution.
 	whole := runJSON[api.Repository](cli, "repo", "fork", "eval/base", "eval/whole")
 	for _, remote := range []string{base.GetAuthenticatedRemote(), whole.GetAuthenticatedRemote()} {

@@ -66,6 +66,7 @@ func TestHost_collectionYieldsToAConcurrentUseOfAnLFSObject(t *testing.T) {
 		r := newTestNode(t).createRepository()
 		r.push(newLFSWrite(0, true, 100))
 		require.Nil(t, r.stageCollection(actorapi.CollectionRequest{MarkSeq: r.state.Seq, HasExpiredMark: true, Time: 99_000}).PendingPack, "the upload is protected")
+		require.NotNil(t, r.stageCollection(actorapi.CollectionRequest{MarkSeq: r.state.Seq, HasExpiredMark: true, Time: 200_000}).PendingPack, "the protection has ended")
 		collection := r.stageCollection(actorapi.CollectionRequest{IsImmediate: true, Time: 200_000})
 		require.NotNil(t, collection.PendingPack)
 		require.NotNil(t, r.push(use).Effect)

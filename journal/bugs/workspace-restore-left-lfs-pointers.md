@@ -1,0 +1,22 @@
+# A restore left LFS pointers in place of saved files
+
+Found by an independent model-run check of the rewritten workspaces. It was a regression of format 2, and never released.
+
+**Invariant:** a file that had the content of an LFS object in the clone that saved has it after a restore, or the restore says otherwise.
+
+Format 2 stores pointers, and the restore checked them out with the new clone's attributes and settings. Each of these left an agent's new file
+as a pointer, with exit status 0 and no message: `GIT_LFS_SKIP_SMUDGE`, `git lfs install --skip-smudge`, `lfs.fetchexclude` in a committed
+`.lfsconfig`, and `filter=lfs` only in the `.git/info/attributes` of the clone that saved. Release 0.5 stored the content, and passed all four.
+
+The save now records each such file as `lfs-content`. The restore supplies the attribute and overrides those settings for exactly these files, and
+fails if a download does. A clone that had only pointers still causes no download. The record joins version 2, which no release has written.
+
+Cost: the details have one more record for each LFS file.
+
+Tests: `TestRestore_writesLFSContentWithAnySettingsOfTheClone`, `TestRestore_failsIfAnLFSObjectIsUnavailable`.
+
+## What remains
+
+A save's patch lacks an unstaged file that is a pointer which git-lfs did not write. The patch is a tree, and `require_lfs_objects` rejects a tree
+with a pointer to a missing object, so such a file is only in the details. A restore writes it. Trying the blob first would make the patch depend on
+that setting and cost a rejected push in each save, and was not built. `TestKnownIssue_patchLacksAnUnstagedLFSPointer` shows it.
