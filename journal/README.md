@@ -181,6 +181,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Measurements of release 0b2bdf3](measurements/measurements-0b2bdf3.md)
 - [Runs behind the current figures](measurements/measurements.md)
 - [The tail of the mixed scenario](measurements/mixed-scenario.md)
+- [An independent check of the fixes to recovery and backup](measurements/operator-tools-check.md)
 - [The user's peak on 100 servers, with faults](measurements/peak-on-machines.md)
 - [What stands between plain git and 1.3 times](measurements/plain-git.md)
 - [An independent check of the promises before release 0.5](measurements/promises-before-0.5.md)

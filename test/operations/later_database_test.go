@@ -237,6 +237,7 @@ func TestForceRecover_listsTheForksOfDroppedVersionsInIntactShards(t *testing.T)
 
 	require.Equal(t, []string{brokenFork, grandchild, parent.Name}, d.recoverAllShards().UnreadableRepositories)
 	d.verifyClone(keptFork, keptTip)
+	d.verifyClone(keptFork, d.commitFiles(keptFork, 1, 100))
 	_, err := d.tree.TryGit("push", "--force", d.gateway.GetRemote(brokenFork), "main")
 	require.ErrorContains(t, err, "409")
 	for _, node := range d.lost {

@@ -12,6 +12,8 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/setaside"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 	"gitfleet/internal/worker/repodb"
@@ -106,4 +108,15 @@ func TestListArchives_reportsADamagedManifest(t *testing.T) {
 		_, err := r.store.ListSetAsideRecords()
 		require.Error(t, err, "offset %d", offset)
 	}
+}
+
+func TestBeginEpoch_knownIssueOmitsTheCopiesOfAnUnfinishedSnapshot(t *testing.T) {
+	r, local := copyPrunedDatabase(t, diskspace.MinForExtents)
+	require.True(t, repodb.IsAhead(r.getIncomingDirectory(), local))
+	require.NoError(t, r.setAsideDroppedWrites(7, nil))
+	archives, err := setaside.ListArchives(r.config.DataDirectory)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "a forced recovery discards the databases of an unfinished snapshot", func(t require.TestingT) {
+		require.NotEmpty(t, archives)
+	})
 }
