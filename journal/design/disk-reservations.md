@@ -33,10 +33,9 @@ The refusal of a push moved from the advertisement to the request with the comma
 ## Cost
 
 A worker calls its node once for each 512 KiB that it writes to a file. Forks, small pushes and fetches without a file make no such call.
-A gateway that has between 544 MiB and 544 MiB plus the size of a transfer now fails a push above 64 MiB, or a clone that needs over 256 MiB
-of cache, where it used to refuse all writes meanwhile.
+A gateway that has between 544 MiB and 544 MiB plus the size of a transfer now fails a push above 64 MiB, where it used to refuse all
+writes meanwhile. It [sends the rest of a clone without the cache](../bugs/low-disk-failed-clones.md).
 
 ## What remains
 
-- A clone through a node without a replica needs its packs in the cache. It could stream them instead.
 - The spools of one repository are checked against its quota one by one, so 32 concurrent uploads can hold 32 times the quota until they end.

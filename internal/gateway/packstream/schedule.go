@@ -2,8 +2,10 @@ package packstream
 
 import (
 	"context"
+	"errors"
 
 	"gitfleet/internal/limiter"
+	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/chunkfile"
 )
 
@@ -52,7 +54,7 @@ func (s *loadSchedule) start(ctx context.Context) error {
 		s.startLoad(chunk)
 	}
 	for _, chunk := range s.firstChunks {
-		if err := s.waitForLoad(ctx, chunk); err != nil {
+		if err := s.waitForLoad(ctx, chunk); err != nil && !errors.Is(err, chunkcache.ErrNoSpace) { // The latter follows the transfer.
 			return err
 		}
 	}

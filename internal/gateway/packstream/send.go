@@ -99,11 +99,18 @@ func (s *Stream) sendExtentSegment(out *output, segment *model.Segment, checksum
 	file := s.files[segment.ExtentIndex]
 	for offset, end := segment.Offset, segment.Offset+segment.Length; offset < end; {
 		index := offset / chunkfile.ChunkBytes
-		if err := s.schedule.waitForChunk(s.ctx, chunkLocation{file, int(index)}, out.slot); err != nil {
+		chunk := chunkLocation{file, int(index)}
+		isLoaded, err := s.loadChunk(chunk, out.slot)
+		if err != nil {
 			return err
 		}
 		length := min(end, (index+1)*chunkfile.ChunkBytes) - offset
-		if err := out.writeRange(file, offset, int(length), checksum); err != nil {
+		if isLoaded {
+			err = out.writeRange(file, offset, int(length), checksum)
+		} else {
+			err = s.sendUncachedRange(out, s.plan.Extents[segment.ExtentIndex], offset, int(length), checksum)
+		}
+		if err != nil {
 			return err
 		}
 		offset += length

@@ -36,6 +36,8 @@ type Stream struct {
 	// prefixLength is the number of segments up to the last one that reads an extent.
 	prefixLength int
 	schedule     loadSchedule
+	// uncached is nil until the cache has had no space for a chunk. It then replaces schedule.
+	uncached *uncachedChunk
 }
 
 // Open acquires the plan's extents and loads the first needed chunk of each, so that an

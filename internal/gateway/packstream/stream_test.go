@@ -18,6 +18,7 @@ import (
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/storage/filetest"
 	"gitfleet/internal/support/prerequisite"
@@ -32,21 +33,24 @@ type fixture struct {
 	client *chunkcache.Client
 }
 
-func newFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB) *fixture { return newFixtureWithDisk(t, nil) }
+
+// newFixtureWithDisk gives gatewayDisk, which may be nil, to the cache of the gateway.
+func newFixtureWithDisk(t testing.TB, gatewayDisk *diskspace.Monitor) *fixture {
 	cluster := &transporttest.Cluster{}
-	startNode := func(node model.NodeID) (*chunkcache.Cache, *chunkcache.Client) {
+	startNode := func(node model.NodeID, disk *diskspace.Monitor) (*chunkcache.Cache, *chunkcache.Client) {
 		network := cluster.StartNetwork(t, node)
 		store, err := filestore.Open(t.TempDir(), network, cluster)
 		require.NoError(t, err)
 		t.Cleanup(store.Close)
-		cache, err := chunkcache.Open(chunkcache.Config{Directory: t.TempDir(), Store: store, Network: network, Nodes: cluster})
+		cache, err := chunkcache.Open(chunkcache.Config{Directory: t.TempDir(), Store: store, Network: network, Nodes: cluster, Disk: disk})
 		require.NoError(t, err)
 		t.Cleanup(cache.Close)
 		cache.RegisterWorkerMethods(network.Mux())
 		return cache, chunkcache.NewClient(network.Mux(), cache.GetWriterDirectories())
 	}
-	gateway, _ := startNode(1)
-	origin, client := startNode(2)
+	gateway, _ := startNode(1, gatewayDisk)
+	origin, client := startNode(2, nil)
 	return &fixture{Streamer: New(gateway), origin: origin, client: client}
 }
 

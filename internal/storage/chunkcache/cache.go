@@ -41,6 +41,8 @@ type Config struct {
 	Store    *filestore.Store
 	Network  *transport.Network
 	Nodes    model.Directory
+	// Disk replaces the monitor of Directory unless it is nil.
+	Disk *diskspace.Monitor
 	// minFreeBytes replaces defaultMinFreeBytes unless it is 0.
 	minFreeBytes int64
 }
@@ -82,7 +84,7 @@ func Open(config Config) (*Cache, error) {
 	config.minFreeBytes = cmp.Or(config.minFreeBytes, defaultMinFreeBytes)
 	c := &Cache{
 		fileLimit:         connlimit.GetFileCacheLimit(maxFileCount),
-		disk:              diskspace.NewMonitor(config.Directory),
+		disk:              cmp.Or(config.Disk, diskspace.NewMonitor(config.Directory)),
 		config:            config,
 		evictionSignal:    wait.NewSignal(),
 		earlyExpirySignal: wait.NewSignal(),

@@ -2,6 +2,7 @@ package chunkcache
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 
 // sharedAllowanceBytes lets a node with a low disk still share the small results that forks are cloned from.
 const sharedAllowanceBytes = 64 << 20
+
+// ErrNoSpace is part of the error of a load or write for which the cache's disk has no space.
+var ErrNoSpace = status.Errorf(status.Unavailable, "the cache has no disk space")
 
 func (c *Cache) handleReserve(_ context.Context, request *reserveRequest) (*empty, error) {
 	switch {
@@ -30,7 +34,7 @@ func (c *Cache) reserveRequiredBytes(size int64) error {
 		err = c.disk.ReserveTemporary(size, c.estimatedBytes.Load(), diskspace.CacheAllowanceBytes)
 	}
 	if err != nil {
-		return status.Errorf(status.Unavailable, "cache %d bytes: %v", size, err)
+		return fmt.Errorf("%w for %d bytes: %s", ErrNoSpace, size, err.Error())
 	}
 	c.addStoredBytes(size)
 	return nil

@@ -9,11 +9,12 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// ReadWithoutCaching fills output from a replicated extent. offset is the start of a chunk. It adds nothing
-// to the cache, so a scan of all extents does not evict those that requests use.
+// ReadWithoutCaching fills output from extent.
+// offset is the start of a chunk. It adds nothing to the cache, so it needs no disk space, and a scan of all
+// extents does not evict those that requests use.
 func (c *Cache) ReadWithoutCaching(ctx context.Context, extent model.Extent, output []byte, offset int64) error {
 	first, end := chunkfile.FindChunks(offset, int64(len(output)))
-	if !extent.IsRows() && c.config.Store.Has(extent.ID) {
+	if c.isOwn(extent) || !extent.IsRows() && !isNodeLocal(extent.ID) && c.config.Store.Has(extent.ID) {
 		if file := c.acquireExisting(extent); file != nil {
 			defer file.Release()
 			if err := file.Load(ctx, first, end); err != nil {
