@@ -70,6 +70,18 @@ func TestRecords_ofANamespaceLeaveALowDiskToOthers(t *testing.T) {
 	require.ErrorContains(t, putRecord("a", 100, true), "records of namespace a", "a new token")
 	require.NoError(t, putRecord(flooded, 0, false), "a repetition")
 	require.NoError(t, putRecord("b/other", 100, true), "another namespace")
+	for index := range byte(kernel.NamespaceAllowanceBytes >> 20) {
+		require.NoError(t, putRecord("a", 101+index, false), "the plan of a namespace deletion")
+	}
+	require.ErrorContains(t, putRecord("a", 200, false), "records of namespace a")
+
+	_, err = l.asRecords().DeleteRepository(t.Context(), newCall(flooded, 0))
+	require.NoError(t, err)
+	_, err = l.asRecords().RestoreRepository(t.Context(), newCall(flooded, 0))
+	require.NoError(t, err, "a repository whose settings have used their allowance")
+	require.NoError(t, l.Replica.ViewCatalog(func(c *catalog.Catalog) error {
+		return getError(l.ChargeChange(c, newCall(flooded, 0).Target.Audit, c.FindRepository(flooded).State.ID, kernel.CollectionChange))
+	}))
 
 	restoreCount := 0
 	for err = nil; err == nil; restoreCount++ {
@@ -98,4 +110,16 @@ func TestKnownIssue_newRepositoryTokensMultiplyTheLimitOfIdempotencyRecords(t *t
 	knownbug.ExpectFailure(t, "idempotency records of many repository tokens", func(t require.TestingT) {
 		require.ErrorContains(t, err, "records of namespace a")
 	})
+}
+
+func TestKnownIssue_revocationOfANamespaceTokenIsChargedOnlyInItsAuditShard(t *testing.T) {
+	t.Parallel()
+	n := newTestCluster(t, []model.NodeID{1}).startNode(1)
+	l, token := n.waitForLeader(1), model.NewTokenID(model.SystemShard)
+	call := &shardapi.RevokeCall{Token: token, ExpiresAt: time.Now().Add(time.Hour).UnixMilli(), AuditShard: 2, Audit: &model.AuditRecord{Namespace: "a", TokenID: token}}
+	call.Shard = 1
+	requireCall(n, shardapi.RevokeToken, call)
+	require.True(t, queryCatalog(t, l, func(c *catalog.Catalog) bool { return c.IsRevoked(token) }))
+	usedBytes := queryCatalog(t, l, func(c *catalog.Catalog) int64 { return c.GetAccountUsage(catalog.DeriveAccountID("a")) })
+	knownbug.ExpectFailure(t, "revocations of namespace tokens", func(t require.TestingT) { require.Positive(t, usedBytes) })
 }

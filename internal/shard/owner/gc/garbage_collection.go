@@ -104,7 +104,7 @@ func (l Leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	}
 	charged := *call
 	if err := l.Replica.ViewCatalog(func(c *catalog.Catalog) (err error) {
-		charged.Target.Audit, err = l.ChargeChange(c, call.Target.Audit, repository.State.ID)
+		charged.Target.Audit, err = l.ChargeChange(c, call.Target.Audit, repository.State.ID, kernel.CollectionChange)
 		return err
 	}); err != nil {
 		return nil, err

@@ -18,8 +18,18 @@ const (
 	namespaceDiskDivisor = 8
 	// NamespaceAllowanceBytes is the least limit of a namespace, and its limit on a disk that refuses large pushes.
 	NamespaceAllowanceBytes = 16 << 20
-	// RepositoryAllowanceBytes lets each repository be restored, changed or collected a few times in a namespace that is at its limit.
+	// RepositoryAllowanceBytes lets each repository have a few changes of each ChangeKind in a namespace that is at its limit.
 	RepositoryAllowanceBytes = 4 << 10
+)
+
+// ChangeKind selects one of a repository's allowances, so that changes of its settings cannot prevent its restore or collection.
+type ChangeKind string
+
+// The kinds of change.
+const (
+	SettingsChange   ChangeKind = ""
+	RestoreChange    ChangeKind = "/restore"
+	CollectionChange ChangeKind = "/collection"
 )
 
 // CheckSpaceForAudit keeps a change that a token can repeat without end from taking the space that deletions need.
@@ -41,13 +51,13 @@ func (l Leader) CheckAuditLimit(c *catalog.Catalog, record *model.AuditRecord, i
 	return exemptRepetition(c, idempotency, cmp.Or(err, l.checkNamespaceUsage(c, record.Namespace, record.TokenID)))
 }
 
-// ChargeChange returns record, which may be nil, charged to the changes of the repository id.
+// ChargeChange returns record, which may be nil, charged to the changes of kind to the repository id.
 // It fails if those have used RepositoryAllowanceBytes and the namespace has reached its limit.
-func (l Leader) ChargeChange(c *catalog.Catalog, record *model.AuditRecord, id model.RepoID) (*model.AuditRecord, error) {
+func (l Leader) ChargeChange(c *catalog.Catalog, record *model.AuditRecord, id model.RepoID, kind ChangeKind) (*model.AuditRecord, error) {
 	if record == nil || record.TokenID.IsZero() {
 		return record, nil
 	}
-	account := catalog.DeriveAccountID("/" + id.String())
+	account := catalog.DeriveAccountID("/" + id.String() + string(kind))
 	charged := *record
 	charged.ChargedRepo = model.RepoID(account)
 	if c.GetAccountUsage(account) < RepositoryAllowanceBytes {

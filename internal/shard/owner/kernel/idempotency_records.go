@@ -33,8 +33,17 @@ func (l Leader) ExchangeIdempotencyRecord(ctx context.Context, call *shardapi.Id
 }
 
 func (l Leader) PutIdempotencyRecord(ctx context.Context, target *shardapi.Target, call *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {
+	charged := l.ChargeIdempotency(target, &call.Idempotency)
 	checkLimits := func(c *catalog.Catalog) error {
-		return cmp.Or(l.CheckIdempotencyLimit(c, target, &call.Idempotency), l.CheckAuditLimit(c, call.Audit, &call.Idempotency))
+		err := cmp.Or(l.CheckIdempotencyLimit(c, target, &call.Idempotency), l.CheckAuditLimit(c, call.Audit, &call.Idempotency))
+		// The deletion of a namespace that is at its limit has an allowance of its own. No other record has such a name and no Audit.
+		if err != nil && call.Audit == nil && model.GetNamespace(target.Name) == target.Name {
+			if account := catalog.DeriveAccountID(target.Name + "/deletion"); c.GetAccountUsage(account) < NamespaceAllowanceBytes {
+				charged = new(call.Idempotency)
+				charged.ChargedToken, err = account, nil
+			}
+		}
+		return err
 	}
 	if err := l.CheckWrite(ctx, checkLimits); err != nil {
 		return nil, err
@@ -42,7 +51,7 @@ func (l Leader) PutIdempotencyRecord(ctx context.Context, target *shardapi.Targe
 	if err := l.CheckSpaceForAudit(call.Audit); err != nil {
 		return nil, err
 	}
-	command := &catalog.Command{Idempotency: l.ChargeIdempotency(target, &call.Idempotency), PutIdempotencyRecord: call.IdempotencyRecord, Audit: call.Audit}
+	command := &catalog.Command{Idempotency: charged, PutIdempotencyRecord: call.IdempotencyRecord, Audit: call.Audit}
 	outcome, err := l.Propose(l.RequireToken(command, target))
 	return &shardapi.IdempotencyRecordResponse{Found: true, IdempotencyRecord: outcome.Result}, err
 }

@@ -118,13 +118,13 @@ func (l Leader) admitChange(c *catalog.Catalog, command *catalog.Command, record
 		if err := l.CheckSpaceForAudit(record); err != nil {
 			return nil, err
 		}
-		return l.ChargeChange(c, record, command.Update.Repo)
+		return l.ChargeChange(c, record, command.Update.Repo, kernel.SettingsChange)
 	case command.Restore != nil:
 		if err := l.Config.Disk.CheckOwnerSpace(diskspace.MinForRestores); err != nil {
 			return nil, err
 		}
 		if deleted := c.FindRestorable(command.Restore.Name); deleted != nil {
-			return l.ChargeChange(c, record, deleted.State.ID)
+			return l.ChargeChange(c, record, deleted.State.ID, kernel.RestoreChange)
 		}
 	}
 	return record, nil
