@@ -385,6 +385,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A lost page of a table broke every later clone](bugs/lost-table-pages.md)
 - [A failed writeback of a temporary file corrupted all replicas](bugs/lost-temporary-pages.md)
 - [With under 1 GiB free, a repository soon refused all writes](bugs/low-disk-blocked-compaction.md)
+- [A gateway with a low disk failed large clones](bugs/low-disk-failed-clones.md)
 - [One low disk ended the restore windows of its shards](bugs/low-disk-restore-windows.md)
 - [A replica with a low disk repeated its snapshot without end](bugs/low-disk-snapshot-loop.md)
 - [The manual promised an impossible repair, and the release archive had broken links](bugs/manual-contradicted-the-product.md)
@@ -457,6 +458,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A reverted change landed again after 10,000 commits that were not replayed](bugs/reapplied-after-many-commits.md)
 - [`git pull --rebase` landed a reverted change again](bugs/reapplied-commit.md)
 - [A rebased commit restores a reverted replay, and no exact rule can refuse it](bugs/rebased-replay.md)
+- [The limit of a namespace's records refused restores, prunes and its deletion](bugs/record-limit-refused-restores.md)
 - [A REST write that a forced recovery had dropped was recorded as a success](bugs/recorded-dropped-write.md)
 - [A shard that was once recovered blocked its forks whenever it had no leader](bugs/recovered-shard-blocks-forks.md)
 - [A finished recovery was reported as still running](bugs/recovery-misses-new-voter.md)

@@ -123,3 +123,15 @@ func TestKnownIssue_revocationOfANamespaceTokenIsChargedOnlyInItsAuditShard(t *t
 	usedBytes := queryCatalog(t, l, func(c *catalog.Catalog) int64 { return c.GetAccountUsage(catalog.DeriveAccountID("a")) })
 	knownbug.ExpectFailure(t, "revocations of namespace tokens", func(t require.TestingT) { require.Positive(t, usedBytes) })
 }
+
+func TestRestore_leavesDiskSpaceForDeletions(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1})
+	c.ownerDisk, c.retention = diskspace.NewFixedMonitor(diskspace.MinForRestores-1), time.Hour
+	l := c.startNode(1).waitForLeader(1)
+	target := shardapi.Target{Name: "a/" + addRecord(t, l, model.Repository{}).String(), Audit: &model.AuditRecord{Namespace: "a"}}
+	_, err := l.asRecords().DeleteRepository(t.Context(), &shardapi.ChangeCall{Target: target, Attempt: newAttempt()})
+	require.NoError(t, err)
+	_, err = l.asRecords().RestoreRepository(t.Context(), &shardapi.ChangeCall{Target: target, Attempt: newAttempt()})
+	require.Equal(t, status.Overloaded, status.GetCode(err))
+}
