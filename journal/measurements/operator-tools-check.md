@@ -17,6 +17,7 @@ A model-run tester who had written none of them ran real nodes on a busy machine
 | `force-recover` with databases ahead of the log | An assembled disk. Steps 1, 2 and 4 to 7, also with two concurrent commands and a kill while the links were being made. A repetition lists the same repositories |
 | Recreating shards | Three lost nodes of four, with concurrent commands through three nodes, and then a restore |
 | A return to the old disks | The abandoned survivor and a replacement restarted, and banned no disk in use |
+| The removal of unlisted files | 14 rounds of kills, some during the catch-up or with an emptied disk, and a drain, beside pushes and purges. A salvage of each of three disks had every acknowledged tip of 126 repositories |
 
 ## The rewritten tests
 
@@ -27,4 +28,4 @@ The test of bans during an upgrade no longer waits for a rise. That is right: th
 
 ## Not tried
 
-Power losses beside the removal of unlisted files, load balancers and proxies, LFS objects in `set-aside`, and the rebuilt rows of tokens.
+Power losses beside the removal of unlisted files, load balancers and proxies, and the rebuilt rows of tokens.
