@@ -166,6 +166,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 ## Measurements
 
 - [`.ci/run` took 44 minutes](measurements/ci-duration.md)
+- [An independent check of the core's fixes for release 0.6](measurements/core-fixes-check.md)
 - [What the first fixes of release 0.6 cost the main job](measurements/cost-of-release-0.6-fixes.md)
 - [Review of the changes to the fault tests since 5c1499f](measurements/fault-test-review.md)
 - [Faults at load on nine machines](measurements/faults-on-machines.md)
