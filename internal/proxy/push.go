@@ -17,13 +17,9 @@ import (
 
 func (c *call) forwardPush(key clientKey) {
 	c.relay.isPush = true
-	if !c.head.MayBeResent && isGitClient(c.request) {
-		advertisement, isAdmitted := c.pushLog.addPush(key, &c.body)
-		if !isAdmitted {
-			c.sendUnknownOutcome(errResentPush)
-			return
-		}
-		c.head.UsesStamps, c.head.Advertisement = advertisement != nil, advertisement
+	if !c.head.MayBeResent && isGitClient(c.request) && !c.pushLog.addPush(key, &c.body, &c.head) {
+		c.sendUnknownOutcome(errResentPush)
+		return
 	}
 	for {
 		result, err := c.transmitPush()

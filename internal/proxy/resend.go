@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/model"
 	"gitfleet/internal/proxy/tunnel"
 )
 
@@ -28,6 +30,8 @@ const (
 	maxPushLogLength = 1 << 15
 	// maxPushesPerAdvertisement bounds the commands of one pair that can all push after the last of their advertisements.
 	maxPushesPerAdvertisement = 4096
+	// maxStampReordering bounds the time by which a stamp can precede an older one. Beyond it, a forced recovery has lowered the sequence number.
+	maxStampReordering = time.Minute
 )
 
 var errResentPush = errors.New("this push may have arrived twice, because no advertisement has preceded it; fetch, and push again if needed")
@@ -53,6 +57,26 @@ type advertisedPushes struct {
 	// advertisement is nil if its node was of release 0.5, or its client could resend.
 	advertisement *tunnel.PushAdvertisement
 	hashes        []uint64
+	// runningCount is the number of advertisements without a push.
+	runningCount int
+	// stamps has the newest of each tag since runningCount was last 0. receivedAt is the arrival of the newest of all.
+	stamps     []model.PushStamp
+	receivedAt time.Time
+}
+
+// addStamp replaces e.stamps, because a running push may read the old slice.
+func (e *advertisedPushes) addStamp(added model.PushStamp, now time.Time) {
+	isNewer := func(stamp model.PushStamp) bool { return stamp.Seq > added.Seq }
+	isReordered := now.Sub(e.receivedAt) <= maxStampReordering
+	e.stamps = slices.DeleteFunc(slices.Clone(e.stamps), func(stamp model.PushStamp) bool {
+		return stamp.Repo != added.Repo || isNewer(stamp) && !isReordered || !isNewer(stamp) && stamp.GetTag() == added.GetTag()
+	})
+	if !slices.ContainsFunc(e.stamps, isNewer) {
+		e.receivedAt = now
+	}
+	if !slices.ContainsFunc(e.stamps, func(stamp model.PushStamp) bool { return stamp.GetTag() == added.GetTag() }) {
+		e.stamps = append(e.stamps, added)
+	}
 }
 
 func newPushLog() *pushLog {
@@ -63,13 +87,22 @@ func newPushLog() *pushLog {
 func (l *pushLog) addAdvertisement(key clientKey, advertisement *tunnel.PushAdvertisement) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.pushes.Add(key, advertisedPushes{advertisement: advertisement})
+	entry, _ := l.pushes.Peek(key)
+	if entry.runningCount == 0 { // Only a copy could still use an earlier stamp.
+		entry.stamps = nil
+	}
+	entry.advertisement, entry.hashes = advertisement, nil
+	entry.runningCount++
+	if advertisement != nil && advertisement.IsStamped {
+		entry.addStamp(advertisement.Stamp, time.Now())
+	}
+	l.pushes.Add(key, entry)
 }
 
-// addPush reports whether the push in body may be forwarded, and returns the last advertisement. Its start and size stand for it.
-func (l *pushLog) addPush(key clientKey, body *spool) (_ *tunnel.PushAdvertisement, isAdmitted bool) {
+// addPush reports whether the push in body may be forwarded, and sets the stamps of head. Its start and size stand for it.
+func (l *pushLog) addPush(key clientKey, body *spool, head *tunnel.RequestHead) bool {
 	if body.getSize() <= int64(len(pktline.FlushPacket)) { // A probe precedes a chunked push.
-		return nil, true
+		return true
 	}
 	var start [1024]byte
 	_, _ = io.ReadFull(body.newReader(), start[:]) // The rest stays zero.
@@ -78,9 +111,10 @@ func (l *pushLog) addPush(key clientKey, body *spool) (_ *tunnel.PushAdvertiseme
 	defer l.mutex.Unlock()
 	entry, isAdvertised := l.pushes.Peek(key)
 	if !isAdvertised || slices.Contains(entry.hashes, hash) || len(entry.hashes) == maxPushesPerAdvertisement {
-		return nil, false
+		return false
 	}
-	entry.hashes = append(entry.hashes, hash)
+	entry.hashes, entry.runningCount = append(entry.hashes, hash), max(0, entry.runningCount-1)
 	l.pushes.Add(key, entry)
-	return entry.advertisement, true
+	head.UsesStamps, head.Advertisement, head.ConcurrentStamps = entry.advertisement != nil, entry.advertisement, entry.stamps
+	return true
 }

@@ -115,3 +115,23 @@ func TestPush_isDecidedByEventsThatTheOwnerDoesNotCache(t *testing.T) {
 	require.Contains(t, takePost()(), protocol.PossibleCopyReason)
 	require.Empty(t, a.RunGit("ls-remote", "origin", "topic"))
 }
+
+func TestProxy_letsACredentialHelperRepeatAnUpdateDuringOtherCommands(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+	proxy := cluster.StartProxy(t, cluster.ListURLs())
+	a := startAgent(t, proxy, repositoryName)
+	a.RunGit("config", "credential.helper", "!f() { echo username=git; echo password="+a.repository.Token+"; }; f")
+	// The last advertisement follows an undone push, so its tag differs from that of the delayed push.
+	frontURL, _ := startRecordingProxy(t, proxy.URL, func() {
+		for _, arguments := range [][]string{{"main:refs/heads/other"}, {":refs/heads/other"}, {"--dry-run", "main:refs/heads/other"}} {
+			_, err := a.TryGit(append([]string{"push", proxy.URL + "/" + repositoryName + ".git"}, arguments...)...)
+			assert.NoError(t, err)
+		}
+	})
+	for range 6 {
+		a.RunGit("push", frontURL+"/"+repositoryName+".git", "main:refs/heads/topic")
+		require.True(t, strings.HasPrefix(a.RunGit("ls-remote", "origin", "topic"), a.firstCommit))
+		a.RunGit("push", proxy.URL+"/"+repositoryName+".git", ":refs/heads/topic")
+	}
+}

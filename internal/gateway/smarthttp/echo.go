@@ -62,7 +62,22 @@ func (r *Request) decodeEcho(commands *protocol.PushRequest, push *shardapi.Push
 	} else if r.hasOmittedStatusV2(commands) {
 		push.IgnoresRedirect, push.Tag = true, decodeTag(commands.NamesAgent)
 	}
-	if !push.IgnoresRedirect && r.AcceptsPushResult || !r.connectionStamp.MatchesTag(push.Tag) {
+	if push.IgnoresRedirect && !r.mayBeResent && r.Tunnel != nil {
+		push.ConnectionStamp = selectStamp(r.connectionStamp, r.Tunnel.Head.ConcurrentStamps, push.Tag)
+	}
+	if !push.IgnoresRedirect && r.AcceptsPushResult || !push.ConnectionStamp.MatchesTag(push.Tag) {
 		push.ConnectionStamp, push.MayBeResent = model.PushStamp{}, true
 	}
+}
+
+// selectStamp returns the newest of lastStamp and concurrentStamps that matches tag, or lastStamp if none does.
+// `gitfleet proxy` cannot tell which of a token's concurrent advertisements a push follows.
+func selectStamp(lastStamp model.PushStamp, concurrentStamps []model.PushStamp, tag model.AdvertisementTag) model.PushStamp {
+	selected := lastStamp
+	for _, stamp := range concurrentStamps {
+		if stamp.MatchesTag(tag) && (!selected.MatchesTag(tag) || stamp.Seq > selected.Seq) {
+			selected = stamp
+		}
+	}
+	return selected
 }

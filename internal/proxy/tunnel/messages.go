@@ -73,6 +73,8 @@ type RequestHead struct {
 	// Advertisement is then the last one of its token and repository.
 	UsesStamps    bool               `msg:"u,omitempty"`
 	Advertisement *PushAdvertisement `msg:"A,omitempty"`
+	// ConcurrentStamps has the newest stamp of each tag among the advertisements that the push can follow instead.
+	ConcurrentStamps []model.PushStamp `msg:"C,omitempty"`
 	// Attempt is the request id of a Git push. If it is nil, the node proposes one.
 	Attempt *model.Attempt `msg:"a,omitempty"`
 	// PushTicket is that of an earlier probe for this request.

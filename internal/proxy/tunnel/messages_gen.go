@@ -677,8 +677,8 @@ func (z *PushAdvertisement) Msgsize() (s int) {
 func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.IsProbe == false {
 		zb0001Len--
@@ -716,17 +716,21 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Attempt == nil {
+	if z.ConcurrentStamps == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.PushTicket == nil {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.ResolvesAttempt == false {
+	if z.PushTicket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.ResolvesAttempt == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -821,6 +825,18 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "C"
+			o = append(o, 0xa1, 0x43)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ConcurrentStamps)))
+			for za0003 := range z.ConcurrentStamps {
+				o, err = z.ConcurrentStamps[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ConcurrentStamps", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			if z.Attempt == nil {
@@ -833,12 +849,12 @@ func (z *RequestHead) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "T"
 			o = append(o, 0xa1, 0x54)
 			o = msgp.AppendBytes(o, z.PushTicket)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendBool(o, z.ResolvesAttempt)
@@ -1038,6 +1054,29 @@ func (z *RequestHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "C":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ConcurrentStamps")
+				return
+			}
+			if zb0006 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ConcurrentStamps) >= int(zb0006) {
+				z.ConcurrentStamps = (z.ConcurrentStamps)[:zb0006]
+			} else {
+				z.ConcurrentStamps = make([]model.PushStamp, zb0006)
+			}
+			for za0003 := range z.ConcurrentStamps {
+				bts, err = z.ConcurrentStamps[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ConcurrentStamps", za0003)
+					return
+				}
+			}
 		case "a":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1056,27 +1095,27 @@ func (z *RequestHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "T":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadBytesHeader(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadBytesHeader(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PushTicket")
 				return
 			}
-			if zb0006 > z2c18a699limitArrays {
+			if zb0007 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if z.PushTicket == nil || uint32(cap(z.PushTicket)) < zb0006 {
-				z.PushTicket = make([]byte, zb0006)
+			if z.PushTicket == nil || uint32(cap(z.PushTicket)) < zb0007 {
+				z.PushTicket = make([]byte, zb0007)
 			} else {
-				z.PushTicket = z.PushTicket[:zb0006]
+				z.PushTicket = z.PushTicket[:zb0007]
 			}
-			if uint32(len(bts)) < zb0006 {
+			if uint32(len(bts)) < zb0007 {
 				err = msgp.ErrShortBytes
 				return
 			}
-			copy(z.PushTicket, bts[:zb0006])
-			bts = bts[zb0006:]
+			copy(z.PushTicket, bts[:zb0007])
+			bts = bts[zb0007:]
 		case "v":
 			z.ResolvesAttempt, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1110,6 +1149,10 @@ func (z *RequestHead) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + z.Advertisement.Stamp.Msgsize() + 10 + msgp.BoolSize
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0003 := range z.ConcurrentStamps {
+		s += z.ConcurrentStamps[za0003].Msgsize()
 	}
 	s += 2
 	if z.Attempt == nil {
