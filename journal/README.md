@@ -187,6 +187,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The user's peak on 100 servers, with faults](measurements/peak-on-machines.md)
 - [What stands between plain git and 1.3 times](measurements/plain-git.md)
 - [An independent check of the promises before release 0.5](measurements/promises-before-0.5.md)
+- [A check of the proxy's fixes for release 0.6](measurements/proxy-fix-check.md)
 - [Bottlenecks on separate machines](measurements/real-machines.md)
 - [The measurements of release 0.5](measurements/release-0.5.md)
 - [Comparisons between releases](measurements/release-comparisons.md)
@@ -428,6 +429,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A paused placement leader accepted a retired admin token](bugs/paused-leader-accepts-retired-token.md)
 - [A returning node's placement update crashed the survivor at every start](bugs/placement-update-of-dropped-history.md)
 - [A copy of a push that reached `gitfleet proxy` was applied twice](bugs/proxy-applied-copies.md)
+- [Concurrent pushes with a credential helper failed through the proxy](bugs/proxy-concurrent-helper-pushes.md)
 - [The proxy returned one blob under another's ETag](bugs/proxy-continues-another-blob.md)
 - [The proxy failed requests on a healthy cluster](bugs/proxy-failed-on-healthy-cluster.md)
 - [A push after a long pre-push hook got 504 from the proxy](bugs/proxy-long-pre-push-hook.md)
