@@ -191,6 +191,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Bottlenecks on separate machines](measurements/real-machines.md)
 - [The measurements of release 0.5](measurements/release-0.5.md)
 - [Comparisons between releases](measurements/release-comparisons.md)
+- [The independent reproductions after the first fixes of release 0.6](measurements/reproductions-after-the-first-fixes-of-0.6.md)
 - [Release 0b2bdf3 on separate machines](measurements/scale-0b2bdf3.md)
 - [The tail and the idle cost on 250 machines](measurements/scale-250-machines.md)
 - [Slow nodes and refusals under faults](measurements/slow-node-faults.md)
