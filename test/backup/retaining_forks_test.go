@@ -71,7 +71,7 @@ func TestRestore_countsARetainingForkThatPrecededTheFirstWriteOfItsParent(t *tes
 func (f *fixture) requireCopiesInForks(pruned, commit string, forks ...string) {
 	f.t.Helper()
 	result := f.pruneNow(pruned)
-	require.GreaterOrEqual(f.t, result.RetainingForks, len(forks))
+	require.Equal(f.t, len(forks), result.RetainingForks)
 	require.Empty(f.t, result.RetainingForkNames)
 	require.Subset(f.t, f.listHolders(model.GetNamespace(pruned), commit), forks)
 }
@@ -249,15 +249,15 @@ func TestRestore_countsAFlattenedDescendantOfDeletedForks(t *testing.T) {
 		f.createBackup(f.admin)
 		require.Empty(t, f.restoreBackup(f.admin, options).Failures)
 	}
+	for _, namespace := range []string{"team", "first"} { // These would count too: they have the same root, the secret, and no live parent.
+		require.NoError(t, f.admin.PurgeRepository(t.Context(), getLevelName(namespace, lastDepth)))
+	}
 	pruned, expectedNames := getLevelName("copy", 1), []string{getLevelName("copy", lastDepth), "copy/single"}
 	tree.RunGit("push", "--force", f.getRemote(pruned), commits[0]+":main")
 	f.requireCopiesInForks(pruned, commits[1], expectedNames...)
 	for _, name := range expectedNames {
 		require.True(t, f.isCommitReadable(name, commits[1]))
 		require.NoError(t, f.admin.PurgeRepository(t.Context(), name))
-	}
-	for _, namespace := range []string{"team", "first"} { // They have the same root, the secret, and no live parent.
-		require.NoError(t, f.admin.PurgeRepository(t.Context(), getLevelName(namespace, lastDepth)))
 	}
 	f.waitForNoRetainingFork(pruned)
 }
