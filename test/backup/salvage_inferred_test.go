@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"os"
@@ -67,6 +68,39 @@ func TestSalvage_namesAForkWithoutItsRecord(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "catalog")))
 	_, err := f.salvageDirectory(node.DataDirectory)
 	require.ErrorContains(t, err, fmt.Sprintf("salvaged/%s: it builds on object", id))
+}
+
+func TestSalvage_savesWhatAForkInheritsFromAPurgedParentWithoutARecord(t *testing.T) {
+	t.Parallel()
+	f, tree := startSalvageFixture(t, 1, 1), testcluster.NewWorkTree(t)
+	node := f.Nodes[0]
+	id := node.CreateRepository("team/baseline").ID
+	f.pushFile(tree, "team/baseline", inlineBytes)
+	f.forkRepository("team/baseline", api.ForkRequest{Name: "run/fork"})
+	inheritedRefs := f.listRefs("run/fork")
+	f.pushFile(tree, "team/baseline", inlineBytes)
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/baseline"))
+	idBytes, err := hex.DecodeString(id)
+	require.NoError(t, err)
+	f.waitForDatabase("run/fork")
+	filler := testcluster.CloneWorkTree(t, f.getRemote("other/filler"))
+	testcluster.WaitUntil(t, func() error {
+		const finalSeq = 3
+		versions, err := repodb.ListVersions(node.DataDirectory, model.RepoID(idBytes))
+		if err == nil && len(versions) == 2 && versions[1].Seq == finalSeq {
+			return nil
+		}
+		f.pushFile(filler, "other/filler", 500<<10)
+		return fmt.Errorf("the database has the versions %v, expected the pinned and the final one: %w", versions, err)
+	})
+	node.Kill()
+	lacksCatalog := node.CopyData()
+	require.NoError(t, os.RemoveAll(filepath.Join(lacksCatalog, "catalog")))
+	f.StartAll()
+	_, err = f.salvageDirectory(lacksCatalog)
+	require.ErrorContains(t, err, "names and settings")
+	f.restoreVerified(f, "salvaged/"+id, "saved/baseline")
+	f.requireIntact("saved/baseline", inheritedRefs)
 }
 
 func TestSalvage_usesADatabaseAheadOfTheLogOnlyInItsHistory(t *testing.T) {

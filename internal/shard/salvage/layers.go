@@ -48,8 +48,31 @@ func (d *Disk) findVersion(id model.RepoID, seq uint64) (model.LayerID, error) {
 	return stored.GetSnapshot(id), nil
 }
 
+// loadNewestStoredLayer skips a final version, because the earlier ones have the objects that forks inherit.
 func (d *Disk) loadNewestStoredLayer(id model.RepoID) (*layer.Layer, error) {
-	return repodb.Load(nil, d.getDatabaseRoot(id), model.LayerID{Repo: id, Seq: math.MaxInt64}, 0)
+	root := d.getDatabaseRoot(id)
+	newest, err := repodb.Load(nil, root, model.LayerID{Repo: id, Seq: math.MaxInt64}, 0)
+	if err != nil || !isFinalVersion(newest) {
+		return newest, err
+	}
+	versions, err := repodb.ListVersions(root, id)
+	if err != nil || len(versions) < 2 {
+		return newest, err
+	}
+	return repodb.Load(nil, root, versions[len(versions)-2], 0)
+}
+
+// isFinalVersion reports whether loaded results from a catalog.Commit with IsFinal. Only that leaves refs which Totals omits.
+func isFinalVersion(loaded *layer.Layer) bool {
+	if len(loaded.Packs) > 0 || loaded.Totals.RefCount > 0 {
+		return false
+	}
+	for entry := range layer.IterateRefEntries(loaded) {
+		if !entry.Ref.ID.IsZero() {
+			return true
+		}
+	}
+	return false
 }
 
 // loadLayer applies logged effects to the newest version that the database has in common with snapshot.

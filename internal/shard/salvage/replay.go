@@ -108,6 +108,7 @@ func (d *Disk) applyCommand(c *catalog.Catalog, entry core.StoredEntry, command 
 	case command == nil:
 	case command.Delete != nil && isApplied:
 		deleted = append(deleted, previous)
+	case command.Commit != nil && command.Commit.IsFinal: // Its version has no object to save.
 	case command.Commit != nil && previous == nil:
 		commit := command.Commit
 		d.updateHistory(commit.Repo).unrecorded = model.LayerID{Repo: commit.Repo, Seq: commit.ExpectedSeq + 1, EffectID: commit.Effect.Change.EffectID}

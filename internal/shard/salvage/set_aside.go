@@ -52,6 +52,11 @@ func (d *Disk) openDroppedHistory(archive *setaside.Archive, entry *setaside.Ent
 	if err != nil {
 		return err
 	}
+	if last := len(versions) - 1; last >= 0 {
+		if newest, err := repodb.Load(nil, dropped.databaseRoot, versions[last], 0); err == nil && isFinalVersion(newest) {
+			versions = versions[:last]
+		}
+	}
 	if state := &dropped.record.State; state.Seq != entry.RecoveredSeq { // The record is of a snapshot with later effects.
 		state.Seq, state.EffectID = entry.RecoveredSeq, 0
 	}
