@@ -188,6 +188,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [What stands between plain git and 1.3 times](measurements/plain-git.md)
 - [An independent check of the promises before release 0.5](measurements/promises-before-0.5.md)
 - [A check of the proxy's fixes for release 0.6](measurements/proxy-fix-check.md)
+- [An independent check of the release of single versions](measurements/purged-ancestors-check.md)
 - [Bottlenecks on separate machines](measurements/real-machines.md)
 - [The measurements of release 0.5](measurements/release-0.5.md)
 - [Comparisons between releases](measurements/release-comparisons.md)
