@@ -268,22 +268,25 @@ func TestRestore_downloadsNoLFSObjectThatTheCloneThatSavedLacked(t *testing.T) {
 
 func TestRestore_writesLFSContentWithAnySettingsOfTheClone(t *testing.T) {
 	prerequisite.RequireProgram(t, "git-lfs")
-	for name, test := range map[string]struct{ sourceScript, targetOptions, variable string }{
+	for name, test := range map[string]struct{ sourceScript, targetScript, targetOptions, variable string }{
 		"variable":        {variable: "GIT_LFS_SKIP_SMUDGE=1"},
 		"skipping filter": {targetOptions: `-c filter.lfs.process='git-lfs filter-process --skip'`},
 		"included paths":  {targetOptions: "-c lfs.fetchinclude=other"},
 		"excluded paths":  {sourceScript: "git config -f .lfsconfig lfs.fetchexclude '*.bin'"},
 		"local attribute": {sourceScript: "mkdir -p .git/info; echo '*.dat filter=lfs' > .git/info/attributes; echo rows > new.dat"},
+		"short option":    {targetOptions: `-c filter.lfs.process='git-lfs filter-process -s'`},
+		"unset attribute": {sourceScript: "echo x > ./-x.bin; chmod +x ./-x.bin", targetScript: "mkdir -p .git/info; echo '*.bin -filter' > .git/info/attributes"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			origin := newConvertedOrigin(t, t.TempDir())
 			source, target := origin.clone(lfsOptions), origin.clone(lfsOptions+" "+test.targetOptions)
 			source.run("echo trained > new.bin; " + test.sourceScript)
+			target.run(test.targetScript)
 			require.Empty(t, source.save().Omitted)
 			options := target.getOptions()
 			options.Environment = append(options.Environment, strings.Fields(test.variable)...)
-			result, err := Restore(t.Context(), options, false)
+			result, err := Restore(t.Context(), options, test.targetScript != "") // A new attribute makes files differ from the index.
 			require.NoError(t, err)
 			require.Equal(t, source.readState(), target.readState(), result.Warnings)
 		})

@@ -22,6 +22,8 @@ type gitRunner struct {
 	temporaryIndexPath string
 	// inheritedFiles stay open in git.
 	inheritedFiles []*os.File
+	// outputFile, unless it is nil, gets the standard output.
+	outputFile *os.File
 	// wasKilled, unless it is nil, is set if a signal ends git.
 	wasKilled *atomic.Bool
 }
@@ -56,6 +58,9 @@ func (g gitRunner) runWithWarnings(arguments ...string) (output string, warnings
 	command := exec.CommandContext(g.ctx, "git", slices.Concat(g.options, arguments)...)
 	command.Dir, command.Env, command.Stdout, command.Stderr = g.directory, g.environment, &stdout, &stderr
 	command.ExtraFiles = g.inheritedFiles
+	if g.outputFile != nil {
+		command.Stdout = g.outputFile
+	}
 	if g.input != "" {
 		command.Stdin = strings.NewReader(g.input)
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -42,7 +43,28 @@ func (c *clone) checkOutLFSContent(git gitRunner, values configuration, entries 
 	}
 	git = git.withVariables("GIT_LFS_SKIP_SMUDGE=0", "GIT_LFS_SKIP_DOWNLOAD_ERRORS=0").withSettings("core.attributesFile="+attributesPath,
 		"filter.lfs.required=true", "lfs.fetchinclude=", "lfs.fetchexclude=", "lfs.skipdownloaderrors=false")
-	return checkOutEntries(git, entries)
+	if err := checkOutEntries(git, entries); err != nil {
+		return err
+	}
+	for _, entry := range entries { // Other attributes take precedence over core.attributesFile.
+		if err := smudgeLFSPointer(git, c.getPath(entry.path)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// smudgeLFSPointer replaces the file at path with its object if it is an LFS pointer.
+func smudgeLFSPointer(git gitRunner, path string) (err error) {
+	pointer := readLFSPointer(path)
+	if pointer == "" {
+		return nil
+	}
+	if git.outputFile, err = os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0); err != nil {
+		return err
+	}
+	_, err = git.withInput(pointer).run("lfs", "smudge", "--", path)
+	return errors.Join(err, git.outputFile.Close())
 }
 
 // readLFSPointer returns the content of the file at path if that is an LFS pointer, and otherwise "".

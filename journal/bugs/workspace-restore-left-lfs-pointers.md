@@ -11,7 +11,11 @@ as a pointer, with exit status 0 and no message: `GIT_LFS_SKIP_SMUDGE`, `git lfs
 The save now records each such file as `lfs-content`. The restore supplies the attribute and overrides those settings for exactly these files, and
 fails if a download does. A clone that had only pointers still causes no download. The record joins version 2, which no release has written.
 
-Cost: the details have one more record for each LFS file.
+A second independent check found three more cases: `-filter` in the new clone's `.git/info/attributes`, `-filter` in a `.gitattributes` that only the
+saving clone overrode, and `filter-process -s`. A list of settings cannot be complete, so the restore now checks each such file, and runs
+`git lfs smudge` on one that is still a pointer.
+
+Cost: the details have one more record for each LFS file, and a restore makes one more `lstat` for it, or starts a process if it is still a pointer.
 
 Tests: `TestRestore_writesLFSContentWithAnySettingsOfTheClone`, `TestRestore_failsIfAnLFSObjectIsUnavailable`.
 
