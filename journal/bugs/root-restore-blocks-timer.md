@@ -6,3 +6,5 @@
 - **Invariant:** A restore leaves nothing that the store's owner cannot list or remove.
 - **Fix:** The markers are in `locks`, which `create` has made. Their names match no lock.
 - **Test:** `TestRestore_createsNoDirectoryInTheStore`.
+- **Second case,** from a later independent check: a copy of a store can lack the empty `locks`. A restore by root then created it, and the owner's `create` failed too.
+  A directory store now gives each new directory to its own owner, if it may. `TestDirectoryStore_Put_givesANewDirectoryToTheOwnerOfTheStore` shows it, as root.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"gitfleet/internal/storage/durable"
 )
@@ -17,10 +18,29 @@ type directoryStore string
 func (s directoryStore) getPath(name string) string { return filepath.Join(string(s), name) }
 
 func (s directoryStore) Put(ctx context.Context, name string, data []byte) error {
-	if err := cmp.Or(context.Cause(ctx), createDirectory(filepath.Dir(s.getPath(name)))); err != nil {
+	directory := filepath.Dir(s.getPath(name))
+	_, statErr := os.Stat(directory)
+	if err := cmp.Or(context.Cause(ctx), createDirectory(directory)); err != nil {
 		return err
 	}
+	if errors.Is(statErr, fs.ErrNotExist) {
+		_ = s.copyOwner(directory) // Only root may do so, and not on every file system.
+	}
 	return durable.WriteFile(s.getPath(name), data)
+}
+
+// copyOwner gives directory to the owner of the store, who could not use one that root has created.
+func (s directoryStore) copyOwner(directory string) error {
+	info, err := os.Stat(string(s))
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Chown(int(info.Sys().(*syscall.Stat_t).Uid), -1)
 }
 
 // createDirectory is os.MkdirAll that makes each new directory durable.
