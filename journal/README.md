@@ -176,6 +176,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Where the time goes in the main job at full size](measurements/full-size-main-job.md)
 - [Growing a default cluster from three machines](measurements/growth-on-machines.md)
 - [The cost of one catalog record for each Git landing](measurements/landing-records.md)
+- [An independent check of the last fixes for release 0.6](measurements/late-fixes-check.md)
 - [The tail of the main job below saturation](measurements/main-job-tail.md)
 - [The cost of the main job](measurements/main-job.md)
 - [A new user's trial of the manual](measurements/manual-trial.md)
