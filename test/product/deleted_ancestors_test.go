@@ -89,10 +89,19 @@ func TestGC_countsADescendantThatHasCopiedTheRemovedObjects(t *testing.T) {
 		}
 	}
 	waitForDeletedAncestors(t, node, "team", 3)
+	// A purged fork counts as one until the prune has made it release its pin. Two descendants cannot be mistaken for that.
+	const descendantCount = 2
+	node.ForkRepository(branch.repository, "team/second")
 	secretID := branch.history[1]
 	require.NoError(t, updateBranch(node, "team/step-0", "main", secretID, branch.history[0], new(gittest.PackBuilder)))
-	result := pruneNow(node, "team/step-0")
-	require.Equal(t, 1, result.RetainingForks)
-	require.Empty(t, result.RetainingForkNames, "the descendant keeps no version of team/step-0")
+	testcluster.WaitUntil(t, func() error {
+		result := pruneNow(node, "team/step-0")
+		require.GreaterOrEqual(t, result.RetainingForks, descendantCount)
+		require.Empty(t, result.RetainingForkNames, "the descendants keep no version of team/step-0")
+		if result.RetainingForks > descendantCount {
+			return fmt.Errorf("retaining_forks is %d, expected %d", result.RetainingForks, descendantCount)
+		}
+		return nil
+	})
 	require.True(t, isCommitReadable(t, node, branch.repository, secretID.String()))
 }
