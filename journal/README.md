@@ -135,6 +135,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Salvage: an ordinary backup from a stopped node](design/salvage.md)
 - [What a sandbox's token can do](design/sandbox-access.md)
 - [One scheduler](design/scheduler.md)
+- [Confirming a read with either follower](design/second-follower.md)
 - [Rotating the secret](design/secret-rotation.md)
 - [Merging on the server](design/server-side-merge.md)
 - [A database that is ahead of its log is set aside](design/set-aside-databases.md)

@@ -18,7 +18,7 @@ next tick. So the third copy is usually durable within tens of milliseconds. If 
 Syncs that several shards wait for are at least 4 ms apart, or 8 ms while small requests saturate the node.
 
 There are no leases. For a Git read, the gateway asks the leader for the response and a follower for its term at the same
-time, and uses the response only if the terms are equal. That takes one round trip. Other reads, and a mismatch, use ReadIndex.
+time, and uses the response only if a voter reports the leader's term. That takes one round trip. If that follower is late, it [asks the other](second-follower.md). Other reads, and a mismatch, use ReadIndex.
 
 ## Failover
 

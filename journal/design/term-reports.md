@@ -39,3 +39,5 @@ A gateway that is a follower asks itself, which is the old case.
 
 With 100 ms between nodes, through a node without a replica, a read fell from 2.06 round trips to 1.04, a fetch from
 4.11 to 2.07 and a push from 4.14 to 3.15. The number of messages is the same, and CPU did not change measurably.
+
+The leader now [returns its term and voters](second-follower.md) after all, so that either follower can confirm.

@@ -115,7 +115,8 @@ func (p *ConnectionProbe) compareHandshakeCounts(earlier transport.HandshakeCoun
 func (p *ConnectionProbe) waitForDialFailure(ctx context.Context) {
 	select {
 	case peer := <-p.network.GetDialFailures():
-		_, _ = requestProbeMethod.Start(p.network.Peer(peer), &empty{}).Wait(tickInterval) // The next problem repeats it.
+		pending, _ := requestProbeMethod.Start(p.network.Peer(peer), &empty{}) // The next problem repeats it.
+		pending.Wait(tickInterval)
 	case <-p.requests:
 	case <-ctx.Done():
 	}

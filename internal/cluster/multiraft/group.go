@@ -76,14 +76,16 @@ func (g *Group) ConfirmWithTermReport(ctx context.Context, termReport model.Term
 	defer timeline.RecordStage(ctx, "confirm", time.Now())
 	done := readFutures.Get().(future[uint64])
 	g.host.executor.submitQueueable(func() { g.replica.ConfirmWithTermReport(termReport, done) })
-	select {
-	case result := <-done:
-		readFutures.Put(done)
-		return result.value, result.err
-	case <-ctx.Done():
+	result, isComplete := g.host.waitForRounds(ctx, done, g)
+	if !isComplete {
 		return 0, status.Errorf(status.Unavailable, "confirm leadership of shard %d: %v", g.shard, ctx.Err())
 	}
+	readFutures.Put(done)
+	return result.value, result.err
 }
+
+// GetReadCondition is core.Replica.GetReadCondition.
+func (g *Group) GetReadCondition() model.ReadCondition { return g.replica.GetReadCondition() }
 
 // ReadEntry returns the data of an applied entry after the last checkpoint. It fails with
 // Unavailable if the entry is gone. If it is damaged, the replica is rebuilt from a snapshot.

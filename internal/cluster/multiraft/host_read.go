@@ -2,10 +2,15 @@ package multiraft
 
 import (
 	"context"
+	"time"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/hedge"
 	"gitfleet/internal/support/status"
 )
+
+// roundDelay is how long a read waits for the voters that its round has asked first.
+var roundDelay hedge.Delay
 
 // ConfirmLeaderships is Group.ConfirmLeadership for all of groups, with one batch for each follower.
 func (h *Host) ConfirmLeaderships(ctx context.Context, groups []*Group) error {
@@ -15,17 +20,35 @@ func (h *Host) ConfirmLeaderships(ctx context.Context, groups []*Group) error {
 			group.replica.ConfirmLeadership(outcomes)
 		}
 	})
-	for range groups {
+	result, isComplete := h.waitForRounds(ctx, outcomes, groups...)
+	if !isComplete {
+		return status.Errorf(status.Unavailable, "confirm leadership of %d shards: %v", len(groups), ctx.Err())
+	}
+	return result.err
+}
+
+// waitForRounds returns the first failure among the outcomes of groups, or else the last outcome. A round asks just
+// enough voters, so after roundDelay it has the others asked. isComplete is false if ctx has ended.
+func (h *Host) waitForRounds(ctx context.Context, outcomes future[uint64], groups ...*Group) (result outcome[uint64], isComplete bool) {
+	timer, isLate := time.NewTimer(roundDelay.Get()), false
+	defer timer.Stop()
+	for remainingCount := len(groups); remainingCount > 0 && result.err == nil; {
 		select {
-		case result := <-outcomes:
-			if result.err != nil {
-				return result.err
-			}
+		case result = <-outcomes:
+			remainingCount--
+		case <-timer.C:
+			isLate = true
+			h.executor.submit(func() {
+				for _, group := range groups {
+					group.replica.ExtendReadRound()
+				}
+			})
 		case <-ctx.Done():
-			return status.Errorf(status.Unavailable, "confirm leadership of %d shards: %v", len(groups), ctx.Err())
+			return result, false
 		}
 	}
-	return nil
+	roundDelay.RecordResponse(isLate)
+	return result, true
 }
 
 // GetTermReport returns the term report of this node's replica of shard, or zero if there is none.

@@ -113,13 +113,13 @@ func TestFetch_discardsTheResponseOfADeposedLeader(t *testing.T) {
 	leader, follower := cluster.StartNetwork(t, 1), cluster.StartNetwork(t, 2)
 	answerWith(follower.Mux(), shardapi.GetTermReport, &model.TermReport{Node: 2, Term: 6}, "")
 	shardapi.Fetch.Handle(leader.Mux(), func(_ context.Context, call *shardapi.FetchCall) (*actorapi.FetchResponse, error) {
-		if call.TermReport.Term == 0 {
+		if !call.ChecksCondition {
 			return nil, status.Errorf(status.Conflict, "no quorum")
 		}
-		return nil, nil
+		return &actorapi.FetchResponse{Condition: model.ReadCondition{Term: 5, Followers: [2]model.NodeID{2}}}, nil
 	})
 	router := New(leader, cluster)
-	router.getRoute(1).termReport.Store(&model.TermReport{Node: 2, Term: 5})
+	requireConnections(t, router, 2)
 	_, err := router.Fetch(t.Context(), shardapi.FetchCall{})
 	require.Equal(t, status.Conflict, status.GetCode(err))
 }

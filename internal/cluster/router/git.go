@@ -37,17 +37,25 @@ func (r *Router) callAdvertise(ctx context.Context, call shardapi.AdvertiseCall)
 	if call.ProtocolVersion != 0 {
 		return Call(ctx, r, shardapi.Advertise, &call) // The owner confirms its term only to refuse.
 	}
-	return readWithTermReport(ctx, r, &call.Target, func(termReport model.TermReport) (*shardapi.AdvertiseResponse, error) {
-		call.TermReport = termReport
-		return Call(ctx, r, shardapi.Advertise, &call)
+	return readWithTermReport(ctx, r, &call.Target, func(leader transport.Endpoint, checksCondition bool) (*shardapi.AdvertiseResponse, model.ReadCondition, error) {
+		call.ChecksCondition = checksCondition
+		response, err := shardapi.Advertise.Call(ctx, leader, &call)
+		if err != nil {
+			return nil, model.ReadCondition{}, err
+		}
+		return response, response.Condition, nil
 	})
 }
 
 // Fetch implements shardapi.Backend.
 func (r *Router) Fetch(ctx context.Context, call shardapi.FetchCall) (*actorapi.FetchResponse, error) {
-	return readWithTermReport(ctx, r, &call.Target, func(termReport model.TermReport) (*actorapi.FetchResponse, error) {
-		call.TermReport = termReport
-		return Call(ctx, r, shardapi.Fetch, &call)
+	return readWithTermReport(ctx, r, &call.Target, func(leader transport.Endpoint, checksCondition bool) (*actorapi.FetchResponse, model.ReadCondition, error) {
+		call.ChecksCondition = checksCondition
+		response, err := shardapi.Fetch.Call(ctx, leader, &call)
+		if err != nil {
+			return nil, model.ReadCondition{}, err
+		}
+		return response, response.Condition, nil
 	})
 }
 

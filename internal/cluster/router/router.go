@@ -18,6 +18,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/hedge"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
@@ -50,6 +51,10 @@ type Router struct {
 	directory model.Directory
 	routes    model.ShardTable[route]
 	latencies sync.Map // model.NodeID -> *nodeLatency
+	// reportDelay is how long a read waits for the first term report, after the response of the leader.
+	reportDelay hedge.Delay
+	// reportTimeout is termReportTimeout outside tests.
+	reportTimeout time.Duration
 	// retryCalls bounds the calls of broadcasts to single shards.
 	retryCalls *semaphore.Weighted
 	// derivedRevocations admits the revocations that visit derived tokens.
@@ -62,14 +67,14 @@ type route struct {
 	// answeredAt is the start of the last call that leader answered, in Unix nanoseconds.
 	answeredAt atomic.Int64
 	base       baseIndex
-	// termReport is the last answer of a follower, or nil.
-	termReport          atomic.Pointer[model.TermReport]
-	isSearchingReporter atomic.Bool
 }
 
 // New returns a router that finds replicas in directory.
 func New(network *transport.Network, directory model.Directory) *Router {
-	return &Router{network: network, directory: directory, retryCalls: semaphore.NewWeighted(maxRetryCallCount), derivedRevocations: newDerivedRevocationQueue()}
+	return &Router{
+		network: network, directory: directory, reportTimeout: termReportTimeout,
+		retryCalls: semaphore.NewWeighted(maxRetryCallCount), derivedRevocations: newDerivedRevocationQueue(),
+	}
 }
 
 func (r *Router) getRoute(shard model.ShardID) *route {

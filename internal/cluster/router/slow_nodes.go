@@ -61,21 +61,28 @@ func (l *nodeLatency) recordReportWait(sample time.Duration, now time.Time) {
 	l.reportWait, l.sampledAt = average+time.Duration(reportWaitGain*float64(sample-average)), now
 }
 
-// selectReporter returns last, or another follower of shard whose reports have arrived much sooner.
-func (r *Router) selectReporter(shard model.ShardID, leader, last model.NodeID, now time.Time) model.NodeID {
-	if last == r.network.Self() {
-		return last
-	}
-	lastWait := r.getLatency(last).getReportWait(now)
-	if !isMuchLonger(lastWait, 0) {
-		return last
-	}
+// selectReporters returns up to two live followers of shard, and zeros for the rest. This node is first if it is
+// one. Otherwise they are in the order of the map, unless the reports of the second have arrived much sooner.
+func (r *Router) selectReporters(shard model.ShardID, leader model.NodeID, now time.Time) (reporters [2]model.NodeID) {
+	self := r.network.Self()
 	for _, node := range r.directory.GetReplicas(shard) {
-		if node != leader && r.isLive(node) && isMuchLonger(lastWait, r.getLatency(node).getReportWait(now)) {
-			return node
+		switch {
+		case node == leader:
+		case node == self:
+			reporters[0], reporters[1] = self, reporters[0]
+		case reporters[1] != 0 || !r.isLive(node):
+		case reporters[0] == 0:
+			reporters[0] = node
+		default:
+			reporters[1] = node
 		}
 	}
-	return last
+	if reporters[1] != 0 {
+		if firstWait := r.getLatency(reporters[0]).getReportWait(now); isMuchLonger(firstWait, 0) && isMuchLonger(firstWait, r.getLatency(reporters[1]).getReportWait(now)) {
+			reporters[0], reporters[1] = reporters[1], reporters[0]
+		}
+	}
+	return reporters
 }
 
 func (l *nodeLatency) recordSlowRedirect(now time.Time) {

@@ -23,13 +23,13 @@ func startGatewayRouter(t *testing.T) *Router {
 
 func TestRouter_SelectReporter_avoidsTheSlowerFollowerForAWhile(t *testing.T) {
 	router, now := startGatewayRouter(t), time.Now()
-	require.EqualValues(t, 2, router.selectReporter(1, 1, 2, now))
-	router.getLatency(2).recordReportWait(termReportTimeout, now)
-	require.EqualValues(t, 3, router.selectReporter(1, 1, 2, now))
-	require.EqualValues(t, 3, router.selectReporter(1, 1, 3, now))
-	require.EqualValues(t, 2, router.selectReporter(1, 1, 2, now.Add(5*reportWaitHalfLife)))
-	router.getLatency(3).recordReportWait(termReportTimeout*3/4, now)
-	require.EqualValues(t, 2, router.selectReporter(1, 1, 2, now), "both are slow")
+	require.Equal(t, [2]model.NodeID{2, 3}, router.selectReporters(1, 1, now))
+	router.getLatency(2).recordReportWait(uselessReportWait, now)
+	require.Equal(t, [2]model.NodeID{3, 2}, router.selectReporters(1, 1, now))
+	require.Equal(t, [2]model.NodeID{1, 2}, router.selectReporters(1, 3, now))
+	require.Equal(t, [2]model.NodeID{2, 3}, router.selectReporters(1, 1, now.Add(5*reportWaitHalfLife)))
+	router.getLatency(3).recordReportWait(uselessReportWait*3/4, now)
+	require.Equal(t, [2]model.NodeID{2, 3}, router.selectReporters(1, 1, now), "both are slow")
 }
 
 func TestRouter_TryLeader_asksAnotherReplicaAfterASlowRedirect(t *testing.T) {

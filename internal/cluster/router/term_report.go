@@ -2,91 +2,113 @@ package router
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
 )
 
-// A read is current if a quorum of the voters was in the leader's term after the read began. The
-// router asks the leader and one follower at the same time. It tells the leader which answer it
-// expects from the follower, and uses the leader's response only if it gets that answer. Without
-// an expected answer, the leader runs a ReadIndex round. See journal/design/term-reports.md.
+// A read is current if a quorum of the voters was in the leader's term after the read began. The router asks the
+// leader and one follower at the same time. The leader's response names its term and the followers that complete a
+// quorum, and the router uses it only if one of those reports that term. If the first follower is late, it asks the
+// other too. Timers decide only when to ask. See journal/design/term-reports.md and second-follower.md.
 
 const (
-	// The follower gets termReportTimeout after the leader's response, plus the time that the leader
-	// took, up to maxTermReportExtension.
-	termReportTimeout      = 25 * time.Millisecond
-	maxTermReportExtension = 250 * time.Millisecond
-	// A route searches for a reporting follower once at a time, with pauses between searches.
-	reporterSearchTimeout = time.Second
-	reporterSearchPause   = 200 * time.Millisecond
+	// After termReportTimeout without a report from either follower, the router repeats the read, and the leader confirms it.
+	termReportTimeout = 250 * time.Millisecond
+	// uselessReportWait is the wait that is recorded for a follower whose report does not count.
+	uselessReportWait = 25 * time.Millisecond
 )
 
-// readWithTermReport returns the result of a call of read whose term report is zero or was confirmed.
-func readWithTermReport[R any](ctx context.Context, r *Router, target *shardapi.Target, read func(model.TermReport) (*R, error)) (*R, error) {
-	shardCount := r.directory.GetShardCount()
-	if shardCount == 0 {
-		return nil, errNoPlacementMap
-	}
-	shard := target.FindShard(shardCount)
-	route := r.getRoute(shard)
-	last, leader := route.termReport.Load(), r.getPresumedLeader(shard, route)
-	if last == nil || last.Node == leader {
-		r.startReporterSearch(shard, route)
-		return read(model.TermReport{})
-	}
-	start := time.Now()
-	expected := &model.TermReport{Node: r.selectReporter(shard, leader, last.Node, start), Term: last.Term}
-	pending := shardapi.GetTermReport.Start(r.network.Peer(expected.Node), &shardapi.TermReportCall{Shard: shard})
-	response, err := read(*expected)
-	if r.isConfirmed(ctx, pending, *expected, termReportTimeout+min(time.Since(start), maxTermReportExtension)) {
+var secondReportCounter = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "gitfleet_router_second_term_reports_total",
+	Help: "Reads for which the second follower was asked for its term, because the first was late or could not confirm the read.",
+})
+
+// conditionalRead calls leader. Unless checksCondition is set, the condition of the response is zero.
+type conditionalRead[R any] func(leader transport.Endpoint, checksCondition bool) (*R, model.ReadCondition, error)
+
+// readWithTermReport returns the result of a call of read whose condition is zero or was met.
+func readWithTermReport[R any](ctx context.Context, r *Router, target *shardapi.Target, read conditionalRead[R]) (response *R, err error) {
+	var shard model.ShardID
+	var reporter model.NodeID
+	var pending pendingReport
+	var condition model.ReadCondition
+	err = r.tryLeader(ctx, target.FindShard, func(id model.ShardID, leader model.NodeID) (err error) {
+		shard = id
+		reporter, pending = r.requestFirstReport(shard, leader)
+		response, condition, err = read(r.network.Peer(leader), !pending.IsZero())
+		return err
+	})
+	if err != nil || condition.Term == 0 || r.checkCondition(ctx, shard, condition, reporter, pending) {
 		return response, err
 	}
-	route.termReport.CompareAndSwap(last, nil)
-	if code := status.GetCode(err); code == status.Overloaded || code == status.Unavailable {
-		return nil, err // It states nothing about the repository.
-	}
 	retryCounter.WithLabelValues("witness").Inc()
-	return read(model.TermReport{})
+	err = r.tryLeader(ctx, target.FindShard, func(_ model.ShardID, leader model.NodeID) (err error) {
+		response, _, err = read(r.network.Peer(leader), false)
+		return err
+	})
+	return response, err
 }
 
-func (r *Router) isConfirmed(ctx context.Context, pending transport.Pending[model.TermReport], expected model.TermReport, timeout time.Duration) bool {
-	start := time.Now()
-	defer timeline.RecordStage(ctx, "confirm", start)
-	actual, err := pending.Wait(timeout)
-	duration := time.Since(start)
-	if err != nil || actual.Term == 0 {
-		duration = max(duration, termReportTimeout)
+// pendingReport is zero if the node could not be asked.
+type pendingReport = transport.Pending[model.TermReport]
+
+func (r *Router) requestReport(shard model.ShardID, node model.NodeID) (pending pendingReport) {
+	if node != 0 {
+		pending, _ = shardapi.GetTermReport.Start(r.network.Peer(node), &shardapi.TermReportCall{Shard: shard})
 	}
-	r.getLatency(expected.Node).recordReportWait(duration, start)
-	return err == nil && *actual == expected
+	return pending
 }
 
-// startReporterSearch asks one follower for its term: this node if it is one, which needs no message.
-func (r *Router) startReporterSearch(shard model.ShardID, route *route) {
-	if !route.isSearchingReporter.CompareAndSwap(false, true) {
-		return
-	}
-	go func() {
-		leader := r.getPresumedLeader(shard, route)
-		followers := slices.DeleteFunc(slices.Clone(r.directory.GetReplicas(shard)), func(node model.NodeID) bool { return node == leader })
-		ctx, cancel := context.WithTimeout(context.Background(), reporterSearchTimeout)
-		defer cancel()
-		if len(followers) > 0 {
-			node := r.network.Self()
-			if !slices.Contains(followers, node) {
-				node = followers[rand.N(len(followers))]
-			}
-			if termReport, err := shardapi.GetTermReport.Call(ctx, r.network.Peer(node), &shardapi.TermReportCall{Shard: shard}); err == nil && termReport.Term != 0 {
-				route.termReport.Store(termReport)
-			}
+// requestFirstReport asks one follower for its term: this node if it is one, which needs no message.
+func (r *Router) requestFirstReport(shard model.ShardID, leader model.NodeID) (reporter model.NodeID, pending pendingReport) {
+	for _, reporter = range r.selectReporters(shard, leader, time.Now()) {
+		if pending = r.requestReport(shard, reporter); !pending.IsZero() {
+			break
 		}
-		time.AfterFunc(reporterSearchPause, func() { route.isSearchingReporter.Store(false) })
+	}
+	return reporter, pending
+}
+
+// checkCondition reports whether a follower meets condition. pending is the call of reporter.
+func (r *Router) checkCondition(ctx context.Context, shard model.ShardID, condition model.ReadCondition, reporter model.NodeID, pending pendingReport) bool {
+	start, minWait := time.Now(), uselessReportWait
+	defer func() {
+		timeline.RecordStage(ctx, "confirm", start)
+		r.getLatency(reporter).recordReportWait(max(time.Since(start), minWait), start)
 	}()
+	if condition.HasFollower(reporter) {
+		report, hasEnded := pending.Wait(r.reportDelay.Get())
+		r.reportDelay.RecordResponse(!hasEnded)
+		if !hasEnded || report != nil && report.Term != 0 {
+			minWait = 0
+		}
+		if report != nil && condition.IsMetBy(*report) {
+			return true
+		}
+	}
+	secondReportCounter.Inc()
+	var calls [len(condition.Followers)]pendingReport
+	for index, follower := range condition.Followers {
+		if follower == reporter && !pending.IsZero() {
+			calls[index] = pending
+		} else { // A reporter that has answered may since have entered the term.
+			calls[index] = r.requestReport(shard, follower)
+		}
+	}
+	for {
+		report, hasEnded := transport.WaitForEither(&calls[0], &calls[1], r.reportTimeout)
+		if !hasEnded || report != nil && report.Term > condition.Term {
+			return false
+		}
+		if report != nil && condition.IsMetBy(*report) {
+			return true
+		}
+	}
 }

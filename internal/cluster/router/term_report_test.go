@@ -2,67 +2,107 @@ package router
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/propertytest"
 	"gitfleet/internal/support/status"
 )
 
-// The leader is deposed: it answers if it is told of a term report, and fails a ReadIndex round.
-func TestAdvertise_usesResponseOnlyIfTermReportIsAsExpected(t *testing.T) {
-	const leaderNode, followerNode, gatewayNode = 1, 2, 3
-	for _, change := range []string{"later term", "recovering", "silent", "stopped"} {
-		t.Run(change, func(t *testing.T) {
-			t.Parallel()
-			cluster := &transporttest.Cluster{Replicas: []model.NodeID{leaderNode, followerNode}}
-			leader, follower := cluster.StartNetwork(t, leaderNode), cluster.StartNetwork(t, followerNode)
-			router := New(cluster.StartNetwork(t, gatewayNode), cluster)
-			errUnconfirmed := status.Errorf(status.Conflict, "no quorum")
-			shardapi.Advertise.Handle(leader.Mux(), func(_ context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
-				switch {
-				case call.TermReport != model.TermReport{Node: followerNode, Term: 5}:
-					return nil, errUnconfirmed
-				case call.Target.Name == "a/absent":
-					return nil, status.Errorf(status.NotFound, "absent")
-				}
-				return nil, nil
-			})
-			var term atomic.Uint64
-			var isSilent atomic.Bool
-			shardapi.GetTermReport.Handle(follower.Mux(), func(ctx context.Context, _ *shardapi.TermReportCall) (*model.TermReport, error) {
-				if isSilent.Load() {
-					<-ctx.Done()
-				}
-				return &model.TermReport{Node: followerNode, Term: term.Load()}, nil
-			})
-			advertise := func(name string) error {
-				_, err := router.Advertise(t.Context(), shardapi.Target{Name: name}, nil, 0)
-				return err
-			}
-			term.Store(5)
-			require.Eventually(t, func() bool { return advertise("a/b") == nil }, time.Minute, time.Millisecond)
-			require.Eventually(t, func() bool { return status.GetCode(advertise("a/absent")) == status.NotFound }, time.Minute, time.Millisecond)
+func requireConnections(t *testing.T, router *Router, nodes ...model.NodeID) {
+	for _, node := range nodes {
+		_, err := shardapi.GetTermReport.Call(t.Context(), router.network.Peer(node), &shardapi.TermReportCall{})
+		require.NoError(t, err)
+	}
+}
 
-			switch change {
-			case "later term":
-				term.Store(6)
-			case "recovering":
-				term.Store(0)
-			case "silent":
-				isSilent.Store(true)
-			case "stopped":
-				follower.Close()
-			}
-			for _, name := range []string{"a/b", "a/absent"} {
-				router.getRoute(model.FindShard(name, 1)).termReport.Store(&model.TermReport{Node: followerNode, Term: 5})
-				require.Equal(t, status.Conflict, status.GetCode(advertise(name)), name)
-			}
+// reportScript is what the nodes answer during one read.
+type reportScript struct {
+	condition model.ReadCondition
+	behaviors map[model.NodeID]string
+	// hasEnded is closed after the read. A stalled node then reports the term of the leader.
+	hasEnded chan struct{}
+}
+
+const scriptedTerm = 5
+
+func (s *reportScript) answerReport(node model.NodeID) (*model.TermReport, error) {
+	report := &model.TermReport{Node: node, Term: scriptedTerm}
+	switch s.behaviors[node] {
+	case "earlier term":
+		report.Term--
+	case "later term":
+		report.Term++
+	case "recovering":
+		report.Term = 0
+	case "stalled":
+		<-s.hasEnded
+	case "faulty":
+		return nil, status.Errorf(status.Unavailable, "the node makes no progress")
+	}
+	return report, nil
+}
+
+func (s *reportScript) hasFollowerWith(behavior string) bool {
+	return s.behaviors[s.condition.Followers[0]] == behavior || s.behaviors[s.condition.Followers[1]] == behavior
+}
+
+// The leader may be deposed: it answers under a condition, and fails a ReadIndex round. The map lists two voters and a
+// learner in any order, and the answers that stalled nodes owe to earlier reads arrive during later ones.
+func TestAdvertise_usesResponseOnlyIfTermReportIsAsExpected(t *testing.T) {
+	const leaderNode, gatewayNode = 1, 5
+	followers := []model.NodeID{2, 3, 4}
+	cluster := &transporttest.Cluster{Replicas: append([]model.NodeID{leaderNode}, followers...)}
+	var mutex sync.Mutex
+	script := new(reportScript)
+	getScript := func() *reportScript {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return script
+	}
+	shardapi.Advertise.Handle(cluster.StartNetwork(t, leaderNode).Mux(), func(_ context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
+		if !call.ChecksCondition {
+			return nil, status.Errorf(status.Conflict, "no quorum")
+		}
+		return &shardapi.AdvertiseResponse{Condition: getScript().condition}, nil
+	})
+	for _, node := range followers {
+		shardapi.GetTermReport.Handle(cluster.StartNetwork(t, node).Mux(), func(context.Context, *shardapi.TermReportCall) (*model.TermReport, error) {
+			return getScript().answerReport(node)
 		})
 	}
+	router := New(cluster.StartNetwork(t, gatewayNode), cluster)
+	requireConnections(t, router, followers...)
+
+	behaviors := rapid.SampledFrom([]string{"current", "stalled", "earlier term", "later term", "recovering", "faulty"})
+	propertytest.Check(t, func(t *rapid.T) {
+		for range 5 {
+			next := &reportScript{condition: model.ReadCondition{Term: scriptedTerm}, behaviors: map[model.NodeID]string{}, hasEnded: make(chan struct{})}
+			copy(next.condition.Followers[:rapid.IntRange(1, 2).Draw(t, "follower count")], rapid.Permutation(followers).Draw(t, "voters"))
+			for _, node := range followers {
+				next.behaviors[node] = behaviors.Draw(t, "behavior")
+			}
+			mutex.Lock()
+			script = next
+			mutex.Unlock()
+			if router.reportTimeout = 5 * time.Millisecond; next.hasFollowerWith("current") {
+				router.reportTimeout = time.Minute
+			}
+			_, err := router.Advertise(t.Context(), shardapi.Target{Name: "a/b"}, nil, 0)
+			close(next.hasEnded)
+			switch {
+			case !next.hasFollowerWith("current"):
+				require.Equal(t, status.Conflict, status.GetCode(err), "no voter is in the term of the leader")
+			case !next.hasFollowerWith("later term"):
+				require.NoError(t, err, "one voter is enough")
+			}
+		}
+	})
 }

@@ -18,8 +18,6 @@ type node struct {
 	placement *plan.Map
 	// process is nil while the node is down.
 	process *process
-	// termReports holds the answers of this node that each gateway has seen last.
-	termReports [dataShardCount + 1][gatewayCount]model.TermReport
 	// isLost keeps the node down.
 	isLost bool
 	// tickInterval deviates from core.TickInterval, because clocks run at different rates.

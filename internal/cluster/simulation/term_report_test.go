@@ -10,7 +10,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 )
 
-// About one random history in 1,000 has a read that expects an outdated term report and reaches a deposed leader.
+// About one random history in 1,000 has a read with a condition that reaches a deposed leader.
 func TestRead_withOutdatedTermReport(t *testing.T) {
 	for seed := range uint64(10) {
 		correct := startScenario(t, seed)
@@ -23,13 +23,10 @@ func TestRead_withOutdatedTermReport(t *testing.T) {
 	}
 }
 
-// readBesideDeposedLeader fetches a repository that a new leader has created, while the old one still serves its term
-// and every gateway expects the term reports of that term. It returns the value of a panic, such as a violation.
+// readBesideDeposedLeader fetches a repository that a new leader has created, while the old one still serves its term.
+// It returns the value of a panic, such as a violation.
 func (s *scenario) readBesideDeposedLeader() (cause any) {
-	var outdated []model.TermReport
-	followers := []*node{s.first, s.second}
-	for _, follower := range followers {
-		outdated = append(outdated, follower.getReplica(scenarioShard).raft.GetTermReport())
+	for _, follower := range []*node{s.first, s.second} {
 		s.dropLinks(s.leader, follower)
 	}
 	s.dropLinks(s.leader, s.spare)
@@ -44,13 +41,8 @@ func (s *scenario) readBesideDeposedLeader() (cause any) {
 	})
 	require.True(s.t, s.isLeader(s.leader), "seed %d", s.Seed)
 
-	for index, follower := range followers {
-		for gateway := range gatewayCount {
-			follower.termReports[scenarioShard][gateway] = outdated[index]
-		}
-	}
 	defer func() { cause = recover() }()
-	s.faults.isEnabled = true // Only then does a read expect a term report.
+	s.faults.isEnabled = true // Only then does a read have a condition.
 	for range 200 {
 		s.fetchRepository(id, func(*replica, *model.Repository) {})
 	}

@@ -15,7 +15,8 @@ const (
 	// Few names and repositories make requests collide.
 	nameCount          = 12
 	maxRepositoryCount = 6
-	gatewayCount       = 8
+	// lateReportDelay is long enough for an election, a demotion or a restart.
+	lateReportDelay = 2 * time.Second
 )
 
 type workload struct {
@@ -69,36 +70,42 @@ func (s *simulation) callLeader(shard model.ShardID, request func(*replica)) {
 }
 
 // readShard runs read on a replica whose leadership was confirmed after the call, or drops it.
-// Like a gateway, it names the term report that it expects from a follower, asks that follower at the same
-// time, and uses the read only if it gets that answer.
+// Like a gateway, it lets the leader name a condition, and uses the read only if a term report meets that. It asks
+// any node at the same time as the leader, and any nodes after the response, some of them after further faults.
 func (s *simulation) readShard(shard model.ShardID, read func(*replica)) {
-	reportingNode := drawElement(s, s.nodes...)
-	var expected model.TermReport
-	if s.drawFault(0.8) {
-		expected = drawElement(s, reportingNode.termReports[shard][:]...)
-	}
+	checksCondition := s.drawFault(0.8)
 	var leader *replica
-	isTermReportConfirmed := expected.Term == 0 || s.Bug == TrustExpectedTermReport
+	var condition model.ReadCondition
+	var reports []model.TermReport
 	readIfConfirmed := func() {
-		if r := leader; r != nil && isTermReportConfirmed {
+		isMet := condition.Term == 0 || s.Bug == TrustExpectedTermReport || slices.ContainsFunc(reports, condition.IsMetBy)
+		if r := leader; r != nil && isMet {
 			leader = nil
 			r.scheduleWork(0, func() { read(r) })
 		}
 	}
-	if termReport := reportingNode.getReplica(shard); termReport != nil {
-		termReport.scheduleWork(s.network.meanLatency, func() {
-			actual := termReport.raft.GetTermReport()
-			reportingNode.termReports[shard][s.random.IntN(gatewayCount)] = actual
-			isTermReportConfirmed = isTermReportConfirmed || actual == expected
-			readIfConfirmed()
-		})
-	}
-	s.callLeader(shard, func(r *replica) {
-		r.core.BeginQueueing()
-		r.raft.ConfirmWithTermReport(expected, callback[uint64](func(_ uint64, err error) {
-			if err == nil {
-				leader = r
+	requestReport := func(delay time.Duration) {
+		if reporter := drawElement(s, s.nodes...).getReplica(shard); reporter != nil {
+			reporter.scheduleWork(delay, func() {
+				reports = append(reports, reporter.raft.GetTermReport())
 				readIfConfirmed()
+			})
+		}
+	}
+	requestReport(s.network.meanLatency)
+	s.callLeader(shard, func(r *replica) {
+		if checksCondition {
+			condition = r.raft.GetReadCondition()
+		}
+		r.core.BeginQueueing()
+		r.raft.ConfirmWithTermReport(model.TermReport{Node: condition.Followers[0], Term: condition.Term}, callback[uint64](func(_ uint64, err error) {
+			if err != nil {
+				return
+			}
+			leader = r
+			if readIfConfirmed(); leader != nil {
+				requestReport(s.network.meanLatency)
+				requestReport(lateReportDelay)
 			}
 		}))
 	})

@@ -20,6 +20,21 @@ import (
 	"gitfleet/internal/worker/layer"
 )
 
+func TestOwner_statesTheConditionOfAnUnconfirmedRead(t *testing.T) {
+	t.Parallel()
+	n, follower := startTwoResigningReplicas(t)
+	target := n.createTarget("a/present")
+	for _, checksCondition := range []bool{false, true} {
+		var expected model.ReadCondition
+		if checksCondition {
+			expected = model.ReadCondition{Term: n.waitForLeader(1).Term, Followers: [2]model.NodeID{follower.network.Self()}}
+		}
+		listRefs := &shardapi.FetchCall{Target: target, ProtocolV2: true, Body: []byte("0014command=ls-refs\n0000"), ChecksCondition: checksCondition}
+		require.Equal(t, expected, requireCall(n, shardapi.Fetch, listRefs).Condition)
+		require.Equal(t, expected, requireCall(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ChecksCondition: checksCondition}).Condition)
+	}
+}
+
 // The owner believes for another second that it leads. A refusal such as NotFound is an answer too.
 func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 	prerequisite.SkipIfShort(t)
@@ -59,6 +74,12 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 		},
 		"capabilities of absent": func() status.Code {
 			return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: absent, ProtocolVersion: 2})
+		},
+		"advertise absent under a condition": func() status.Code {
+			return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: absent, ChecksCondition: true})
+		},
+		"fetch absent under a condition": func() status.Code {
+			return getCallCode(n, shardapi.Fetch, &shardapi.FetchCall{Target: absent, ChecksCondition: true})
 		},
 		"fetch":   func() status.Code { return getCallCode(n, shardapi.Fetch, fetch) },
 		"ls-refs": func() status.Code { return getCallCode(n, shardapi.Fetch, listRefs) },

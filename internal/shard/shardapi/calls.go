@@ -72,8 +72,9 @@ type AdvertiseCall struct {
 	Client  PushClient `msg:"pc,omitempty"`
 	// ProtocolVersion is 0 for protocol v0. Release 679e562 reads its key as a limit on the number of
 	// refs, and sends 64 for protocol v2.
-	ProtocolVersion int              `msg:"RefLimit"`
-	TermReport      model.TermReport `msg:"Witness"`
+	ProtocolVersion int `msg:"RefLimit"`
+	// ChecksCondition is set if the caller checks the Condition of the response.
+	ChecksCondition bool `msg:"cc,omitempty"`
 }
 
 // TermReportCall names the shard of GetTermReport.
@@ -90,6 +91,8 @@ type AdvertiseResponse struct {
 	// Family and IsElastic describe the repository to the gateway's limiter. An owner of release 679e562 omits them.
 	Family    uint64 `msg:"F"`
 	IsElastic bool   `msg:"E"`
+	// Condition is zero unless the call has ChecksCondition.
+	Condition model.ReadCondition `msg:"rc"`
 }
 
 // FetchCall holds the arguments of Backend.Fetch.
@@ -104,7 +107,8 @@ type FetchCall struct {
 	// OmitsPack and ResumedVersion are those of actorapi.FetchRequest.
 	OmitsPack      bool                   `msg:",omitempty"`
 	ResumedVersion *actorapi.FetchVersion `msg:"rv,omitempty"`
-	TermReport     model.TermReport       `msg:"Witness"`
+	// ChecksCondition is set if the caller checks the Condition of the response.
+	ChecksCondition bool `msg:"cc,omitempty"`
 }
 
 // ContentCall holds the arguments of Backend.RequestContent.

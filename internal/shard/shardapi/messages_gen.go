@@ -30,6 +30,10 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
+	if z.ChecksCondition == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
 
@@ -106,12 +110,10 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "RefLimit"
 		o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 		o = msgp.AppendInt(o, z.ProtocolVersion)
-		// string "Witness"
-		o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
-		o, err = z.TermReport.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "TermReport")
-			return
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "cc"
+			o = append(o, 0xa2, 0x63, 0x63)
+			o = msgp.AppendBool(o, z.ChecksCondition)
 		}
 	}
 	return
@@ -219,10 +221,10 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ProtocolVersion")
 				return
 			}
-		case "Witness":
-			bts, err = z.TermReport.UnmarshalMsg(bts)
+		case "cc":
+			z.ChecksCondition, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "TermReport")
+				err = msgp.WrapError(err, "ChecksCondition")
 				return
 			}
 		default:
@@ -243,16 +245,16 @@ func (z *AdvertiseCall) Msgsize() (s int) {
 	for za0001 := range z.KnownRuns {
 		s += z.KnownRuns[za0001].Msgsize()
 	}
-	s += 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 3 + 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.TermReport.Msgsize()
+	s += 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 3 + 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 9 + msgp.IntSize + 3 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *AdvertiseResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Advertisement"
-	o = append(o, 0x84, 0xad, 0x41, 0x64, 0x76, 0x65, 0x72, 0x74, 0x69, 0x73, 0x65, 0x6d, 0x65, 0x6e, 0x74)
+	o = append(o, 0x85, 0xad, 0x41, 0x64, 0x76, 0x65, 0x72, 0x74, 0x69, 0x73, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 	o, err = z.Advertisement.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Advertisement")
@@ -267,6 +269,13 @@ func (z *AdvertiseResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "E"
 	o = append(o, 0xa1, 0x45)
 	o = msgp.AppendBool(o, z.IsElastic)
+	// string "rc"
+	o = append(o, 0xa2, 0x72, 0x63)
+	o, err = z.Condition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition")
+		return
+	}
 	return
 }
 
@@ -312,6 +321,12 @@ func (z *AdvertiseResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsElastic")
 				return
 			}
+		case "rc":
+			bts, err = z.Condition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Condition")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -326,7 +341,7 @@ func (z *AdvertiseResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdvertiseResponse) Msgsize() (s int) {
-	s = 1 + 14 + z.Advertisement.Msgsize() + 6 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize
+	s = 1 + 14 + z.Advertisement.Msgsize() + 6 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 3 + z.Condition.Msgsize()
 	return
 }
 
@@ -2903,6 +2918,10 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
+	if z.ChecksCondition == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
 
@@ -2949,12 +2968,10 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		// string "Witness"
-		o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
-		o, err = z.TermReport.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "TermReport")
-			return
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "cc"
+			o = append(o, 0xa2, 0x63, 0x63)
+			o = msgp.AppendBool(o, z.ChecksCondition)
 		}
 	}
 	return
@@ -3031,10 +3048,10 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Witness":
-			bts, err = z.TermReport.UnmarshalMsg(bts)
+		case "cc":
+			z.ChecksCondition, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "TermReport")
+				err = msgp.WrapError(err, "ChecksCondition")
 				return
 			}
 		default:
@@ -3057,7 +3074,7 @@ func (z *FetchCall) Msgsize() (s int) {
 	} else {
 		s += z.ResumedVersion.Msgsize()
 	}
-	s += 8 + z.TermReport.Msgsize()
+	s += 3 + msgp.BoolSize
 	return
 }
 

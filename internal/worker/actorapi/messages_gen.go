@@ -1432,8 +1432,8 @@ func (z *FetchRequest) Msgsize() (s int) {
 func (z *FetchResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.IsListDeferred == false {
 		zb0001Len--
@@ -1504,6 +1504,13 @@ func (z *FetchResponse) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa1, 0x6c)
 				o = msgp.AppendUint64(o, z.Version.LineageDigest)
 			}
+		}
+		// string "rc"
+		o = append(o, 0xa2, 0x72, 0x63)
+		o, err = z.Condition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Condition")
+			return
 		}
 	}
 	return
@@ -1627,6 +1634,12 @@ func (z *FetchResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "rc":
+			bts, err = z.Condition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Condition")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1657,6 +1670,7 @@ func (z *FetchResponse) Msgsize() (s int) {
 	} else {
 		s += 1 + 2 + z.Version.LayerID.Msgsize() + 2 + msgp.Uint64Size
 	}
+	s += 3 + z.Condition.Msgsize()
 	return
 }
 

@@ -12,7 +12,7 @@ import (
 // whose rounds go to every follower and can trigger appends.
 
 // maxReadLag is how many more unanswered batches than another voter make reads avoid a peer.
-// If that peer has failed, the reads in those batches wait for the next tick.
+// If that peer has failed, the reads in those batches wait for ExtendReadRound.
 const maxReadLag = 3
 
 // Read receives the outcome of ConfirmLeadership, exactly once.
@@ -83,6 +83,23 @@ func (r *Replica) FindReadIndex(termReport model.TermReport) (index uint64, isCo
 	return max(r.publishedCommit.Load(), published.firstIndex), voteCount > len(published.voters)/2
 }
 
+// GetReadCondition returns the term reports for which FindReadIndex succeeds now, or zero if the replica does not lead
+// or needs no follower or several. It is safe for concurrent use.
+func (r *Replica) GetReadCondition() (condition model.ReadCondition) {
+	published := r.publishedLeadership.Load()
+	if published == nil || len(published.voters)/2 != 1 || !slices.Contains(published.voters, r.node.config.Self) {
+		return condition
+	}
+	followers := condition.Followers[:0]
+	for _, voter := range published.voters {
+		if voter != r.node.config.Self {
+			followers = append(followers, voter)
+		}
+	}
+	condition.Term = published.term
+	return condition
+}
+
 // ConfirmWithTermReport is ConfirmLeadership for a read that began before termReport was taken.
 // It needs no round if the reporting replica and this one are a quorum.
 func (r *Replica) ConfirmWithTermReport(termReport model.TermReport, read Read) {
@@ -140,6 +157,19 @@ func (r *Replica) chooseReadFollower() (chosen *follower) {
 
 func (r *Replica) canConfirmRound(f *follower) bool {
 	return f.isVoter && f.requestedRound != r.leadership.readRound && r.isResponsive(f)
+}
+
+// ExtendReadRound sends the current round to the voters that have not been asked, if a read still waits.
+func (r *Replica) ExtendReadRound() {
+	if r.processReady(); r.leadership == nil || len(r.leadership.reads) == 0 {
+		return
+	}
+	r.startReadRound()
+	for _, f := range r.leadership.followers {
+		if f.isVoter && f.requestedRound < r.leadership.readRound {
+			r.sendReadRequest(f)
+		}
+	}
 }
 
 // repeatReadRound sends the current round to every voter that has not answered it.

@@ -128,6 +128,39 @@ func TestTermReport_replacesARoundOnlyIfItCompletesAQuorumInTheTerm(t *testing.T
 	g.nodes[0].startRead(g.nodes[1].GetTermReport()).requirePending("two of four voters are no majority")
 }
 
+func TestReadCondition_isMetExactlyByTheReportsThatReplaceARound(t *testing.T) {
+	for voterCount := 2; voterCount <= 5; voterCount++ {
+		g := startGroup(t, voterCount)
+		g.addLearner()
+		for _, reader := range g.nodes {
+			confirmedCount := 0
+			for _, reporter := range g.nodes {
+				for _, term := range []uint64{0, reader.log.term - 1, reader.log.term, reader.log.term + 1} {
+					report := model.TermReport{Node: reporter.id, Term: term}
+					_, isConfirmed := reader.FindReadIndex(report)
+					if require.Equal(t, isConfirmed, reader.GetReadCondition().IsMetBy(report), "%d voters, %+v", voterCount, report); isConfirmed {
+						confirmedCount++
+					}
+				}
+			}
+			require.Equal(t, reader == g.nodes[0] && voterCount <= 3, confirmedCount == voterCount-1)
+			require.False(t, reader.GetReadCondition().IsMetBy(model.TermReport{Term: reader.log.term}))
+		}
+	}
+}
+
+func TestExtendReadRound_completesAReadBeforeTheNextTick(t *testing.T) {
+	for silentIndex := 1; silentIndex <= 2; silentIndex++ {
+		g := startGroup(t, 3)
+		leader := g.nodes[0]
+		g.blockLinks(leader, g.nodes[silentIndex])
+		read := leader.startRead(noTermReport)
+		leader.ExtendReadRound()
+		g.runUntilIdle()
+		read.requireSuccess()
+	}
+}
+
 func TestTermReport_changesBeforeAVoteAndIsZeroOutsideRaft(t *testing.T) {
 	_, _, second, third := startThreeVoters(t)
 	term := third.log.term + 1

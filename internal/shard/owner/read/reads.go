@@ -34,7 +34,6 @@ func newRefCache() *refCache {
 }
 
 func (l Leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
-	l.TermReport = call.TermReport
 	if call.ProtocolVersion != 0 {
 		return l.advertiseCapabilities(ctx, &call.Target)
 	}
@@ -134,7 +133,6 @@ func (l Leader) serveListRefs(ctx context.Context, request *actorapi.FetchReques
 }
 
 func (l Leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actorapi.FetchResponse, error) {
-	l.TermReport = call.TermReport
 	repository, err := l.ReadRepository(ctx, &call.Target)
 	if err != nil {
 		return nil, err

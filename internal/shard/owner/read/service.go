@@ -48,8 +48,8 @@ func NewService(node *kernel.Node) *Service {
 func (s *Service) RegisterMethods() {
 	kernel.Handle(s.Feature, shardapi.GetPlacement, Leader.getPlacement)
 	kernel.Handle(s.Feature, shardapi.WaitForTurn, Leader.waitForTurn)
-	kernel.HandleInline(s.Feature, shardapi.Advertise, Leader.advertiseRefs)
-	kernel.HandleInline(s.Feature, shardapi.Fetch, Leader.planFetch)
+	kernel.HandleInline(s.Feature, shardapi.Advertise, Leader.serveAdvertisement)
+	kernel.HandleInline(s.Feature, shardapi.Fetch, Leader.serveFetch)
 	s.Config.Network.HandleHTTP("POST "+shardapi.ContentPath, transport.StreamHandler(s.serveContent))
 }
 

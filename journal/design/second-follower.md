@@ -1,0 +1,50 @@
+# Confirming a read with either follower
+
+## Problem
+
+A read needs one follower's word that no later term has begun. The gateway, or the leader's round, asked one follower and waited for it. Confirmation was
+[38 of the 47 ms of a slow read](../measurements/main-job-tail.md), and 7 to 11% of the slow requests' time [at full size](../measurements/full-size-main-job.md).
+
+- After 25 ms a gateway gave up, and repeated the whole read with a round. At full size each gateway did that 70 times a second.
+- A round that had asked a stalled follower waited for the next tick, up to 100 ms.
+- The gateway [named the report that it expected](term-reports.md), so its first read of a shard took two round trips, and the first after a transfer ran twice.
+
+## Invariant
+
+A response is used only if a majority of the leader's voters was in the leader's term after the read began, and the leader had applied its commit index of such a moment.
+
+The leader's response carries a condition: its term, and the voters of which each is a majority with it. The leader reads both from one immutable value after the request has arrived.
+That value is replaced before a change of the membership has an effect, and removed before the leader votes. Only the leader knows the voters, so the gateway's map decides only whom it asks first.
+
+| Case | Why it holds |
+|---|---|
+| A learner or a demoted voter | The condition does not name it |
+| Four or five voters, or one | There is no condition, and the leader runs a round |
+| The membership changes after the response | The question is whether a later leader existed when the read began. The voters that the leader had after that moment decide it |
+| An emptied or rolled-back disk | The replica reports no term until [it has adopted the highest one](stale-disks.md) |
+| A forced recovery | The epoch is part of the term |
+| A late answer | It belongs to the call of one read, and no other read sees it |
+| An error, such as "not found" | It has no condition, so the leader runs a round first. That costs such a read one more round trip than before |
+| Nodes of release 0.5 | Each side ignores the other's field, and the leader runs a round |
+
+Timers decide when to ask and when to repeat the read. No answer counts or lapses because of them.
+
+## Who names the followers
+
+| Option | Verdict |
+|---|---|
+| The gateway expects a term from either of two followers | Not built. The leader could accept it only if both are voters, and a changed term would still repeat the read |
+| The gateway asks two followers and requires both | It waits for the slower one |
+| **The leader returns its term and voters** | Chosen. It was once rejected because it changes every error. A round before an error avoids that, and the gateway's remembered reports and its search for a reporter are gone |
+
+## When to ask the second
+
+The first follower is asked together with the leader, and has less to do. So the leader's response already is a timer that follows the network and the gateway's own load. After it, the gateway
+waits for the 90th percentile of its recent waits (`support/hedge`), between 0.2 and 50 ms. About one read in ten then asks twice, at any load and round-trip time. A leader's rounds use the same rule.
+
+A call that has lost is left to finish, because cancelling it would cost another frame. The gateway repeats the read only after 250 ms without either follower, or on a later term.
+
+## Tests
+
+The simulation's reads ask arbitrary nodes before and up to seconds after the leader's response, under every fault, and its checker requires current answers. `TestAdvertise_usesResponseOnlyIfTermReportIsAsExpected`
+draws voters, learners, terms, stalls and failures for the real router, and requires both that a voter was needed and that one was enough.
