@@ -201,6 +201,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The soak of release 0b2bdf3](measurements/soak-0b2bdf3.md)
 - [Keeping resource use level](measurements/soak.md)
 - [The tail at the user's peak, before and after the changes to waiting](measurements/tail-on-machines.md)
+- [Where the tail comes from on one machine](measurements/tail-on-one-machine.md)
 - [Results of long test runs](measurements/test-results.md)
 - [Three recorded hangs that do not reproduce](measurements/unexplained-stalls.md)
 - [What the upgrade tests cover](measurements/upgrade-test-coverage.md)

@@ -1,0 +1,45 @@
+# Where the tail comes from on one machine
+
+**Question.** What do the slowest requests wait for near saturation, beside a node that loses most of its CPU, and during a repair?
+
+## Method
+
+A quiet guest with 32 vCPUs gave 12 to the servers and 20 to the generator. The nodes ran with `GITFLEET_SLOW_REQUEST_THRESHOLD=50ms`, and the shares of the stages are from
+those logs. A node logs at most ten requests a second, and a stage can contain another. The CPU shares are the counters of the servers' vCPUs in `/proc/stat`.
+
+```sh
+bench session --targets PROGRAM+tls --nodes 12 --server-cpus 0-11 --cluster-shards 0 --clients 1024 --sessions 30000 --zipf 0 --batch-setup \
+    --seed 7 --warmup 15s --duration 45s --rate 8000 --later-rates 0 --timeline
+bench slow-node --targets PROGRAM+tls --server-cpus 0-11 --speed 0.25 --load 0.5 --check-readiness --recovery-duration 10s --seed 7
+bench repair --targets PROGRAM --server-cpus 0-11 --seed 7
+```
+
+The least time is the estimated floor of 611 µs for an operation with TLS, divided among 12 cores. All nodes share the machine and end a window together, so the table has percentiles of
+requests, and none of machines.
+
+## Before the work on the tail
+
+This is 82693f47, with one run for each column. The repair with 270,000 forks exceeded the run's timeout of 330 s, so that column has 6,000 forks, on a guest whose host withheld more.
+
+| | 8,000/s offered | 1,024 clients in a closed loop | A node at a quarter of its CPU, 4,063/s | Repair; return, 4,670/s without TLS |
+|---|--:|--:|--:|--:|
+| Operations a second | 7,670 | 8,866 | 4,027 | 4,680; 4,569 |
+| **Time taken; least time**, s | 50; 20 | 45; 20 | 30; 6.1 | 3.7 and 5.3; 0.3 for 4,552 replicas at 14,500 a second |
+| p50, ms | Push 5,112 | Push 96 | 3.9 | 20; 42 |
+| p99, ms | Push 6,029 | Push 598 | 1,999; through the other nodes 33; before 23 | 162; 324; before 44 |
+| p99 of the first 5 s, ms | | | 2,261; through the other nodes 311 | |
+| Refused | 4,068 | 1,343 | 657 | 0; 201 |
+| **Cores.** Computing: user; kernel | 7.8; 2.4 | 8.0; 2.5 | 4.1; 1.4 | 5.7; 5.0 in all |
+| Sending: interrupts | 0.7 | 0.8 | 0.7 | |
+| Waiting for the disk | 0.3 | 0.3 | 0.3 | |
+| Idle; withheld by the host | 0.3; 0.3 | 0.3; 0.1 | 5.2; 0 | About 5; 1 |
+| Slow requests' time in the gateway's queue, % | 33 | 32 | 50 to 91 | 35 |
+| In the call to the owner | 64 | 66 | 7 to 46 | 65 |
+| Within that: replication; workers; confirmation | 15; 12; 10 | 17; 10; under 10 | 0; 0; 5 to 23 | 16; 7; under 7 |
+
+## Why the last ones were last
+
+- **At 8,000 a second the machines were busy.** An operation cost 1,446 µs, so the backlog of 5 s that formed before the window never drained. The same servers completed more with a bounded number of
+  clients. Waiting is no longer the whole cause at this rate: each operation needs less work, and admission must not refuse what the cores can serve.
+- **The slow node's own clients** waited in its gateway's queue, for 2 s at p99, while five cores were idle. The other nodes' clients suffered mainly in the first 5 s, and afterwards from confirmations by the slow follower.
+- **During the repair and the return, half of the cores were idle,** and requests still queued at gateways and were refused.
