@@ -43,7 +43,7 @@ func NewMap(clusterID string, nodes []Node, dataShardCount int) *Map {
 func (l *layout) chooseCopyset(seed int) []*member {
 	var replicas []*member
 	for len(replicas) < min(ReplicationFactor, len(l.members)) {
-		chosen := l.findLowestCost(replicas, seed*ReplicationFactor+len(replicas), func(candidate *member) int {
+		chosen := l.findLowestCost(replicas, seed*ReplicationFactor+len(replicas), (*Node).IsEligible, func(candidate *member) int {
 			cost := candidate.countZoneConflicts(replicas, nil)*zoneConflictCost + candidate.replicaCount<<20
 			for _, peer := range replicas {
 				cost += int(peer.sharedCounts[candidate.index])

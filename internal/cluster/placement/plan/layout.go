@@ -114,15 +114,15 @@ func addToTotals(replicas []*member, delta int) {
 	}
 }
 
-// findLowestCost returns the eligible member outside replicas with the lowest cost, or nil.
+// findLowestCost returns the member that isCandidate accepts outside replicas with the lowest cost, or nil.
 // The scan starts at an index derived from seed, which spreads ties over the cluster.
-func (l *layout) findLowestCost(replicas []*member, seed int, getCost func(*member) int) *member {
+func (l *layout) findLowestCost(replicas []*member, seed int, isCandidate func(*Node) bool, getCost func(*member) int) *member {
 	var best *member
 	bestCost := 0
 	start := int(uint64(seed) * 0x9e3779b97f4a7c15 >> 40)
 	for i := range l.members {
 		candidate := l.members[(start+i)%len(l.members)]
-		if !candidate.IsEligible() || slices.Contains(replicas, candidate) {
+		if !isCandidate(candidate.Node) || slices.Contains(replicas, candidate) {
 			continue
 		}
 		if cost := getCost(candidate); best == nil || cost < bestCost {

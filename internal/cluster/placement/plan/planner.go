@@ -202,21 +202,29 @@ func (p *planner) replaceReplica(shard *Shard, source *member) {
 	}
 	if destination := p.findDestination(shard, source); destination != nil {
 		p.startMove(shard, source, destination)
+		if destination.Draining && p.replicas[shard.ID][0] == destination { // The operator may stop it at any time.
+			p.setPreferredLeader(shard.ID, len(shard.Replicas)-1)
+		}
 	}
 }
 
 // findDestination returns the best node to replace source, or nil if there is none or it is
-// busy. Choosing a worse node would cause a second move later.
+// busy. Choosing a worse node would cause a second move later. A draining node
+// receives only a replica without which shard would have fewer than ReplicationFactor copies.
 func (p *planner) findDestination(shard *Shard, source *member) *member {
 	replicas := p.replicas[shard.ID]
-	best := p.findLowestCost(replicas, int(shard.ID), func(candidate *member) int {
+	getCost := func(candidate *member) int {
 		cost := int(candidate.getReceivingSpace())*spaceCost + candidate.countZoneConflicts(replicas, source)*zoneConflictCost +
 			candidate.getPeerCost(replicas, source) + candidate.replicaCount*replicaCost
 		if p.isBusy(candidate) {
 			cost++
 		}
 		return cost
-	})
+	}
+	best := p.findLowestCost(replicas, int(shard.ID), (*Node).IsEligible, getCost)
+	if best == nil && len(replicas) <= ReplicationFactor && source != nil && p.needsRepair(shard, source) {
+		best = p.findLowestCost(replicas, int(shard.ID), func(n *Node) bool { return n.Liveness == Live && !n.Removed && n.Space != Full }, getCost)
+	}
 	if best == nil || p.isBusy(best) {
 		return nil
 	}
