@@ -41,3 +41,43 @@ func TestFoldReports_newLeaderContinuesAGracePeriod(t *testing.T) {
 		})
 	}
 }
+
+func TestFoldReports_restartedLeaderContinuesAGracePeriod(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterChanges []plan.Liveness
+		expected     plan.Liveness
+	}{
+		"down throughout": {nil, plan.Dead},
+		"live in between": {[]plan.Liveness{plan.Live, plan.Down}, plan.Down},
+	} {
+		t.Run(name, func(t *testing.T) {
+			current := createMap(3)
+			setLiveness := func(liveness plan.Liveness) {
+				failed := current.Nodes[0]
+				failed.Liveness = liveness
+				current = current.Apply(current.NewUpdate([]plan.Node{failed}, nil))
+			}
+			setLiveness(plan.Down)
+			var staleReporter, currentReporter downTimes // Neither sees the node as live.
+			staleReporter.observeMap(current, time.Now().Add(-2*time.Hour))
+			currentReporter.observeMap(current, time.Now().Add(-2*time.Hour))
+			for _, liveness := range test.laterChanges {
+				setLiveness(liveness)
+			}
+			currentReporter.observeMap(current, time.Now())
+
+			service := &Service{Config: Config{Directory: &Directory{}, GracePeriod: time.Hour}, leaderSignal: wait.NewSignal()}
+			for _, received := range createReports(current.Nodes[1:]) {
+				received.Unreachable = []model.NodeID{current.Nodes[0].ID}
+				received.Outages = append(staleReporter.listOutages(time.Now()), currentReporter.listOutages(time.Now())...)
+				service.leader.storeReport(2, received)
+			}
+			update, err := service.foldReports(current, 2)
+			require.NoError(t, err)
+			if update != nil {
+				current = current.Apply(update)
+			}
+			require.Equal(t, test.expected, current.Nodes[0].Liveness)
+		})
+	}
+}

@@ -22,10 +22,11 @@ type leaderState struct {
 	reports     map[model.NodeID]receivedReport
 	reportTerm  uint64
 
+	downTimes downTimes
+
 	// updateMutex serializes updates of the map and guards the fields below it.
 	updateMutex sync.Mutex
 	detector    *failureDetector
-	downTimes   downTimes
 	// lastJoinTime is not before the start of the term.
 	lastJoinTime time.Time
 	// plannedVersion and plannedWaiting are the last input for which no move was planned.
@@ -145,7 +146,7 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 	if s.leader.detector == nil || s.leader.detector.term != term {
 		s.leader.detector = newFailureDetector(term, now, s.GracePeriod)
 		s.leader.detector.zoneGracePeriod = s.ZoneGracePeriod
-		maps.Copy(s.leader.detector.downSince, s.leader.downTimes.since)
+		s.leader.downTimes.copyTo(s.leader.detector.downSince)
 		s.leader.lastJoinTime = now
 	}
 	clusterTime := s.readPreciseTime(term)
@@ -154,6 +155,7 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 	}
 	reportTimeout := getReportTimeout(current)
 	reports := s.leader.listReports(term, reportTimeout)
+	s.leader.detector.adoptOutages(current, reports, now)
 	nodes := s.leader.detector.listChangedNodes(current, reports, now, reportTimeout)
 	for _, node := range nodes {
 		if current.GetNode(node.ID) == nil {

@@ -138,6 +138,14 @@ type report struct {
 	IsDamaged bool `msg:"d,omitempty"`
 	// Retirements are those of the node's map. They restore what a forced recovery has dropped.
 	Retirements map[string]int64 `msg:"kr,omitempty"`
+	Outages     []outage         `msg:"o,omitempty"`
+}
+
+// outage says for how long the reporter's map has had one version of the record of a node that is down.
+type outage struct {
+	Node          model.NodeID  `msg:"n"`
+	RecordVersion uint64        `msg:"v"`
+	Duration      time.Duration `msg:"d"`
 }
 
 type shardVersion struct {

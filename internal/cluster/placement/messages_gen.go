@@ -1707,6 +1707,80 @@ func (z nodeRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z outage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "n"
+	o = append(o, 0x83, 0xa1, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Node))
+	// string "v"
+	o = append(o, 0xa1, 0x76)
+	o = msgp.AppendUint64(o, z.RecordVersion)
+	// string "d"
+	o = append(o, 0xa1, 0x64)
+	o = msgp.AppendDuration(o, z.Duration)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *outage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "n":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Node")
+					return
+				}
+				z.Node = model.NodeID(zb0002)
+			}
+		case "v":
+			z.RecordVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecordVersion")
+				return
+			}
+		case "d":
+			z.Duration, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Duration")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z outage) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *queryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -2560,8 +2634,8 @@ func (z *replicaState) Msgsize() (s int) {
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.WaitingShards == nil {
 		zb0001Len--
@@ -2586,6 +2660,10 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Retirements == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Outages == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2665,6 +2743,23 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0006, za0007 := range z.Retirements {
 				o = msgp.AppendString(o, za0006)
 				o = msgp.AppendInt64(o, za0007)
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "o"
+			o = append(o, 0xa1, 0x6f)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Outages)))
+			for za0008 := range z.Outages {
+				// map header, size 3
+				// string "n"
+				o = append(o, 0x83, 0xa1, 0x6e)
+				o = msgp.AppendUint64(o, uint64(z.Outages[za0008].Node))
+				// string "v"
+				o = append(o, 0xa1, 0x76)
+				o = msgp.AppendUint64(o, z.Outages[za0008].RecordVersion)
+				// string "d"
+				o = append(o, 0xa1, 0x64)
+				o = msgp.AppendDuration(o, z.Outages[za0008].Duration)
 			}
 		}
 	}
@@ -2885,6 +2980,64 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Retirements[za0006] = za0007
 			}
+		case "o":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outages")
+				return
+			}
+			if cap(z.Outages) >= int(zb0014) {
+				z.Outages = (z.Outages)[:zb0014]
+			} else {
+				z.Outages = make([]outage, zb0014)
+			}
+			for za0008 := range z.Outages {
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outages", za0008)
+					return
+				}
+				for zb0015 > 0 {
+					zb0015--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Outages", za0008)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "n":
+						{
+							var zb0016 uint64
+							zb0016, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Outages", za0008, "Node")
+								return
+							}
+							z.Outages[za0008].Node = model.NodeID(zb0016)
+						}
+					case "v":
+						z.Outages[za0008].RecordVersion, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Outages", za0008, "RecordVersion")
+							return
+						}
+					case "d":
+						z.Outages[za0008].Duration, bts, err = msgp.ReadDurationBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Outages", za0008, "Duration")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Outages", za0008)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2910,6 +3063,7 @@ func (z *report) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0006) + msgp.Int64Size
 		}
 	}
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Outages) * (7 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize))
 	return
 }
 

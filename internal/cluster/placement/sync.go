@@ -80,6 +80,7 @@ func (s *Service) buildReport() *report {
 	built := &report{
 		CallerInfo:  s.getCallerInfo(),
 		Retirements: view.Retirements,
+		Outages:     s.leader.downTimes.listOutages(time.Now()),
 		IsDamaged:   s.isDiskDamaged(),
 		IsFaulty:    s.Network.GetFault() != nil || s.Host.IsLogFailing(),
 	}
