@@ -286,7 +286,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The dirty pages of a checkpoint filled its worker's cgroup](bugs/dirty-checkpoint-pages.md)
 - [A transient disk error gave a push 500](bugs/disk-error-status.md)
 - [A node that was down kept a shard from adding another](bugs/down-node-delays-learner.md)
-- [A drained node receives no repair, even as the only destination](bugs/drain-blocks-repair.md)
+- [A drained node received no repair, even as the only destination](bugs/drain-blocks-repair.md)
 - [The drain of a node that could not store extents did not end](bugs/drain-of-failing-extent-store.md)
 - [Dropped nodes that have removed the survivor keep serving](bugs/dropped-nodes-with-own-placement-leader.md)
 - [Expired events ended the retention of a commit](bugs/dropped-targets.md)
@@ -602,6 +602,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Leads that have no reproduction yet](bugs/unconfirmed-leads.md)
 - [A go-git fetch into a shallow clone lacked the objects of a revert](bugs/undeclared-shallow-client.md)
 - [The check of `blobs/` missed some faults](bugs/undetected-extent-directory-faults.md)
+- [A forced recovery dropped the copies of an unfinished snapshot](bugs/unfinished-snapshot-dropped.md)
 - [A running voter awaited a lost one after its peer's forced recovery](bugs/unforced-voter-awaits-lost-voter.md)
 - [Deleted ancestors that were never freed](bugs/unfreed-ancestors.md)
 - [Pushes got a false or unknown outcome](bugs/unknown-push-outcomes.md)

@@ -44,6 +44,4 @@ would have two histories of one id, so the dropped one gets an id derived from i
 ## Not covered
 
 A replica that has no catalog yet sets aside only the databases that its first snapshot names. The copies of an unfinished
-snapshot in `repos/incoming-SHARD` are not set aside, and a restart removes them. A real catch-up that was cut off showed this:
-`force-recover` listed nothing. A fix has to keep that directory across restarts until the shard has a leader, although it can hold purged data,
-deltas against files that change, and no packs. It was not attempted; `TestBeginEpoch_knownIssueOmitsTheCopiesOfAnUnfinishedSnapshot` shows the gap.
+snapshot in `repos/incoming-SHARD` were [added later](../bugs/unfinished-snapshot-dropped.md).

@@ -7,10 +7,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/repodb"
@@ -23,6 +25,9 @@ import (
 //  2. That directory is sealed: it is renamed to the snapshot's log index.
 //  3. The catalog is stored.
 //  4. Loading the checkpoint of that index moves the files, also after a crash.
+//
+// Without step 3, a forced recovery can make them the only copies of acknowledged writes. So they are removed only
+// when the replica has caught up, when a leader serves another snapshot, or when setAsideDroppedWrites has linked them.
 
 // fetchResumeTimeout is how long the copies of a failed fetch are kept for the next one.
 const fetchResumeTimeout = 20 * time.Second
@@ -91,12 +96,49 @@ func (r *Replica) finishInstallation(index uint64) {
 	r.databaseScanSignal.Notify()
 }
 
+// recoverIncomingDatabases finishes the installation of the checkpoint at index, or keeps the copies that an earlier process has left.
+func (r *Replica) recoverIncomingDatabases(index uint64) {
+	entries, _ := os.ReadDir(r.getIncomingRoot()) // finishInstallation reports an unreadable directory.
+	for _, entry := range entries {
+		if sealedIndex, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil && sealedIndex > index {
+			directory := repodb.GetShardDirectory(r.getIncomingDirectory(), r.id)
+			if err := errors.Join(os.MkdirAll(filepath.Dir(directory), 0o700), os.Rename(r.getSealedDirectory(sealedIndex), directory)); err != nil {
+				slog.Error("cannot keep the databases of an unfinished snapshot", "shard", r.id, "error", err)
+			}
+		}
+	}
+	if !r.hasIncomingDirectory() {
+		r.finishInstallation(index)
+		return
+	}
+	r.fetchEndTime, r.hasUnsyncedCopies = time.Now(), true
+	r.incomingCleanup.Notify()
+	r.databaseScanSignal.Notify()
+}
+
+// discardUnusableCopies precedes a fetch if the copies may be torn, or if the disk needs their space. The caller
+// holds fetchMutex, and has set aside what the epoch of the fetch drops.
+func (r *Replica) discardUnusableCopies() error {
+	isDiskFull := r.config.Disk.CheckFreeBytes(diskspace.MinForWrites) != nil
+	if !isDiskFull && !r.hasUnsyncedCopies {
+		return nil
+	}
+	if isDiskFull && len(listDeltaPaths(repodb.GetShardDirectory(r.getIncomingDirectory(), r.id))) > 0 {
+		r.haveDeltasFilledDisk = true
+	}
+	err := os.RemoveAll(r.getIncomingRoot())
+	r.hasUnsyncedCopies = r.hasUnsyncedCopies && err != nil
+	return err
+}
+
 // startIncomingCleanup removes the files of a snapshot that Raft no longer needs, because they may hold purged data.
 func (r *Replica) startIncomingCleanup() {
 	reporter := r.NewTaskReporter("snapshot cleanup")
 	r.AddTask(&r.incomingCleanup, fetchResumeTimeout/2, func() time.Duration {
 		if group, err := r.GetGroup(); err == nil {
-			reporter.ReportResult(r.removeAbandonedFiles(func() bool { return group.GetStatus().Recovering }))
+			reporter.ReportResult(r.removeAbandonedFiles(func() bool {
+				return group.GetStatus().Recovering || r.hasIncomingDirectory() && r.waitUntilCaughtUp(r.ctx) != nil
+			}))
 		}
 		r.fetchMutex.Lock()
 		defer r.fetchMutex.Unlock()
@@ -107,10 +149,10 @@ func (r *Replica) startIncomingCleanup() {
 	})
 }
 
-func (r *Replica) removeAbandonedFiles(isInstalling func() bool) error {
+func (r *Replica) removeAbandonedFiles(isNeeded func() bool) error {
 	r.fetchMutex.Lock()
 	defer r.fetchMutex.Unlock()
-	if r.fetchEndTime.IsZero() || time.Since(r.fetchEndTime) < fetchResumeTimeout || isInstalling() {
+	if r.fetchEndTime.IsZero() || time.Since(r.fetchEndTime) < fetchResumeTimeout || isNeeded() {
 		return nil
 	}
 	err := r.removeIncomingFiles()

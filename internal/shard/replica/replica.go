@@ -79,6 +79,8 @@ type Replica struct {
 	incomingCleanup wait.Task
 	// haveDeltasFilledDisk is guarded by fetchMutex. It is reset when a fetch succeeds.
 	haveDeltasFilledDisk bool
+	// hasUnsyncedCopies, which fetchMutex guards, is set while the incoming directory may be that of an earlier process.
+	hasUnsyncedCopies bool
 	// mayHaveBase is false if only checkpoints have written to the shard's directory since removeBaseDatabases.
 	mayHaveBase atomic.Bool
 
@@ -111,7 +113,7 @@ func (s *Store) OpenReplica(host *multiraft.Host, shard model.ShardID, observer 
 		return nil, err
 	}
 	r.mayHaveBase.Store(true)
-	r.finishInstallation(r.checkpoint.Index)
+	r.recoverIncomingDatabases(r.checkpoint.Index)
 	r.startExtentSync()
 	r.startExtentScans()
 	r.startUnlistedRemoval()

@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/cluster/transport/transporttest"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/setaside"
 	"gitfleet/internal/storage/diskspace"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 	"gitfleet/internal/worker/repodb"
@@ -110,13 +110,40 @@ func TestListArchives_reportsADamagedManifest(t *testing.T) {
 	}
 }
 
-func TestBeginEpoch_knownIssueOmitsTheCopiesOfAnUnfinishedSnapshot(t *testing.T) {
-	r, local := copyPrunedDatabase(t, diskspace.MinForExtents)
-	require.True(t, repodb.IsAhead(r.getIncomingDirectory(), local))
-	require.NoError(t, r.setAsideDroppedWrites(7, nil))
-	archives, err := setaside.ListArchives(r.config.DataDirectory)
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "a forced recovery discards the databases of an unfinished snapshot", func(t require.TestingT) {
-		require.NotEmpty(t, archives)
-	})
+func TestSetAsideDroppedWrites_includesTheCopiesOfAnUnfinishedSnapshot(t *testing.T) {
+	for name, freeBytes := range map[string]int64{"whole": diskspace.MinForExtents, "delta": diskspace.MinForExtents - 1} {
+		for _, interruption := range []string{"none", "restart", "restart after the seal"} {
+			t.Run(name+", "+interruption, func(t *testing.T) {
+				r, local := copyPrunedDatabase(t, freeBytes)
+				copied := model.LayerID{Repo: local.Repo, Seq: housekeeping.RecentVersionCount + 1}
+				if interruption == "restart after the seal" {
+					require.NoError(t, r.sealIncomingDatabases([]model.LayerID{copied}, snapshotIndex))
+				}
+				if interruption != "none" {
+					r.recoverIncomingDatabases(previousIndex)
+				}
+				require.NoError(t, r.setAsideDroppedWrites(7, nil))
+				require.NoError(t, os.RemoveAll(r.getIncomingRoot()))
+				writeDatabase(t, r.config.DataDirectory, local.Repo, local.Seq+1)
+
+				archives, err := setaside.ListArchives(r.config.DataDirectory)
+				require.NoError(t, err)
+				require.Len(t, archives, 1)
+				require.Len(t, archives[0].Entries, 1)
+				require.Equal(t, "a/b", archives[0].Entries[0].Record.Name)
+				copyDirectory := t.TempDir()
+				require.NoError(t, archives[0].CopyDatabase(&archives[0].Entries[0], copyDirectory))
+				require.NoError(t, repodb.Verify(copyDirectory, copied))
+			})
+		}
+	}
+}
+
+func TestDiscardUnusableCopies_trustsNoCopyOfAnEarlierProcess(t *testing.T) {
+	r, _, _ := copyOneDatabase(t, diskspace.MinForExtents)
+	require.NoError(t, r.discardUnusableCopies())
+	r.recoverIncomingDatabases(previousIndex)
+	require.True(t, r.hasIncomingDirectory())
+	require.NoError(t, r.discardUnusableCopies())
+	require.NoDirExists(t, r.getIncomingRoot())
 }

@@ -40,6 +40,12 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 		return multiraft.Position{}, nil, err
 	}
 	defer slots.Release(1)
+	// Such a disk refuses the export, and only the copies can free it.
+	if r.config.Disk.CheckFreeBytes(diskspace.MinForCheckpoints) != nil && r.findNewEpoch() == 0 {
+		if err := r.discardUnusableCopies(); err != nil {
+			return multiraft.Position{}, nil, err
+		}
+	}
 	export, closeExport, err := r.openExport(ctx, source)
 	if err != nil {
 		return multiraft.Position{}, nil, err
@@ -60,8 +66,9 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 		err = r.setAsideDroppedWrites(newEpoch, records)
 	}
 	if err == nil && r.config.Disk.CheckFreeBytes(diskspace.MinForWrites) != nil {
-		r.haveDeltasFilledDisk = r.haveDeltasFilledDisk || len(listDeltaPaths(repodb.GetShardDirectory(r.getIncomingDirectory(), r.id))) > 0
-		err = errors.Join(os.RemoveAll(r.getIncomingRoot()), r.removeReleasedFiles(databases, imported.Position.Index))
+		err = errors.Join(r.discardUnusableCopies(), r.removeReleasedFiles(databases, imported.Position.Index))
+	} else if err == nil {
+		err = r.discardUnusableCopies()
 	}
 	if err == nil {
 		err = r.copyDatabases(ctx, source, databases, imported.Position.Index)

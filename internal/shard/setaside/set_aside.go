@@ -18,6 +18,7 @@ import (
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/worker/repodb"
+	"gitfleet/internal/worker/repodb/pagedelta"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -29,6 +30,8 @@ const (
 	// A manifest has a version byte, its MessagePack form, and the CRC-32 of both.
 	manifestName    = "manifest"
 	manifestVersion = 1
+	// archivedDeltaSuffix follows the name of a database that is stored as a page delta.
+	archivedDeltaSuffix = "-0" + pagedelta.DeltaSuffix
 )
 
 // Entry describes one database that was ahead of its log.
@@ -56,6 +59,11 @@ type Archive struct {
 // NewArchive returns an archive without entries. It creates no file.
 func NewArchive(dataDirectory string, shard model.ShardID, epoch model.RecoveryEpoch) *Archive {
 	return &Archive{Directory: filepath.Join(dataDirectory, DirectoryName, fmt.Sprintf("%d-%d", shard, epoch))}
+}
+
+// NewIncomingArchive is NewArchive for the copies of an unfinished snapshot, which can have another history than the replica's own files.
+func NewIncomingArchive(dataDirectory string, shard model.ShardID, epoch model.RecoveryEpoch) *Archive {
+	return &Archive{Directory: NewArchive(dataDirectory, shard, epoch).Directory + "-incoming"}
 }
 
 func (a *Archive) getManifestPath() string { return filepath.Join(a.Directory, manifestName) }
@@ -93,6 +101,13 @@ func (a *Archive) AddDatabase(dataDirectory string, extents *filestore.Store, re
 	}
 	a.Entries = append(a.Entries, Entry{Record: *record, RecoveredSeq: recoveredSeq, Header: state.Header[:], Size: state.Size})
 	return nil
+}
+
+// ReplaceWithDelta links deltaPath and its base instead of the added database of id, which was decoded from them.
+func (a *Archive) ReplaceWithDelta(id model.RepoID, deltaPath string) error {
+	path := repodb.GetPath(a.Directory, id)
+	return errors.Join(linkFile(deltaPath, path+archivedDeltaSuffix),
+		linkFile(pagedelta.GetTargetPath(deltaPath)+pagedelta.BaseSuffix, path+pagedelta.BaseSuffix), os.Remove(path))
 }
 
 // linkFile replaces the link of an interrupted attempt.
@@ -158,15 +173,17 @@ func ListArchives(dataDirectory string) (archives []*Archive, err error) {
 
 // CopyDatabase writes the database of entry, as it was at the recovery, into dataDirectory.
 func (a *Archive) CopyDatabase(entry *Entry, dataDirectory string) error {
-	source, err := os.Open(repodb.GetPath(a.Directory, entry.Record.State.ID))
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	path := repodb.GetPath(dataDirectory, entry.Record.State.ID)
+	sourcePath, path := repodb.GetPath(a.Directory, entry.Record.State.ID), repodb.GetPath(dataDirectory, entry.Record.State.ID)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
+	source, err := os.Open(sourcePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return pagedelta.DecodeFile(path, sourcePath+archivedDeltaSuffix)
+	} else if err != nil {
+		return err
+	}
+	defer source.Close()
 	target, err := os.Create(path)
 	if err != nil {
 		return err
