@@ -144,6 +144,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Sleeping groups](design/sleeping-groups.md)
 - [Slow nodes](design/slow-nodes.md)
 - [Slow peers and idle connections](design/slow-peers.md)
+- [Spare processors for blocking calls](design/spare-processors.md)
 - [Stale disks](design/stale-disks.md)
 - [A status page that shows nothing false](design/status-page.md)
 - [Streaming the databases of a snapshot](design/streamed-repair.md)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/support/wait"
 )
 
@@ -44,6 +45,8 @@ func isDeviceFailure(err error) bool {
 // rewriteFile reaches the device with a write and with a read.
 func rewriteFile(path string) error {
 	failpoint.WaitIfHeld(failpoint.DiskProbe)
+	threads.BeginBlockingCall()
+	defer threads.EndBlockingCall()
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_DSYNC, 0o600)
 	if err != nil {
 		return err

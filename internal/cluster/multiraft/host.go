@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +24,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/idlepool"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/support/wait"
 )
 
@@ -103,7 +103,7 @@ func Open(config Config) (*Host, error) {
 	log, err := wal.Open(wal.Config{
 		Directory:      config.Directory,
 		SegmentBytes:   checkpointBytes / segmentsPerCheckpoint,
-		NeedsAsyncSync: func() bool { return runtime.GOMAXPROCS(0) == 1 },
+		NeedsAsyncSync: func() bool { return threads.GetCount() == 1 },
 		OnRecord:       replay.AddRecord,
 		OnCorruption: func(offset uint64) {
 			corruptionsTotal.Inc()

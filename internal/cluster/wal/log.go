@@ -14,6 +14,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"gitfleet/internal/storage/durable"
 )
 
 const (
@@ -226,7 +228,7 @@ func (l *Log) ReleaseSegments() (err error) {
 		}
 	}
 	for _, path := range obsoletePaths {
-		err = errors.Join(err, os.Remove(path))
+		err = errors.Join(err, durable.Remove(path))
 	}
 	return err
 }

@@ -93,6 +93,8 @@ func convertErrno(systemCall string, errno syscall.Errno) error {
 }
 
 func syncData(file *os.File) error {
+	threads.BeginBlockingCall()
+	defer threads.EndBlockingCall()
 	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(file.Fd())))
 }
 
@@ -112,7 +114,6 @@ func (l *Log) syncBatch(file *os.File) error {
 		l.asyncSyncer, _ = openAsyncSyncer() // A failure costs only CPU time.
 	}
 	if l.asyncSyncer == nil || l.asyncSyncer.startSync(file) != nil {
-		threads.RequestAll()
 		return syncData(file)
 	}
 	failpoint.WaitForDelay(failpoint.AsyncSync)

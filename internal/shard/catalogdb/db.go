@@ -38,7 +38,7 @@ type DB struct {
 func Open(dataDirectory string) (*DB, error) { return openWithFileSystem(dataDirectory, vfs.Default) }
 
 func openWithFileSystem(dataDirectory string, fileSystem vfs.FS) (*DB, error) {
-	db := &DB{directory: filepath.Join(dataDirectory, directoryName), fileSystem: &retryingFS{FS: fileSystem}}
+	db := &DB{directory: filepath.Join(dataDirectory, directoryName), fileSystem: &retryingFS{FS: blockingFS{fileSystem}}}
 	defer db.fileSystem.isEnabled.Store(true)
 	if err := os.RemoveAll(db.directory + importDirectorySuffix); err != nil {
 		return nil, err
@@ -75,6 +75,7 @@ func (db *DB) openPebble() (err error) {
 			logger{}.Fatalf("the catalog is damaged; restart the node to recover it from the other replicas: %v", errors.Join(info.Details, markError))
 		}},
 	}
+	observeBackgroundJobs(options.EventListener)
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// The default scheduler wakes an idle process every 100 ms to notice changes of the compaction
 	// concurrency, which is constant here.

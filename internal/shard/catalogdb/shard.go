@@ -95,6 +95,9 @@ func decodePosition(value []byte) (position multiraft.Position, err error) {
 	return position, err
 }
 
+// longWriteRowCount rows take about a millisecond to encode and insert.
+const longWriteRowCount = 256
+
 // Write atomically and durably stores rows as the checkpoint at position. A nil value deletes its key.
 func (s *Shard) Write(position multiraft.Position, rows iter.Seq2[string, []byte]) error {
 	encoded, err := position.MarshalMsg([]byte{catalog.FormatVersion})
@@ -102,6 +105,10 @@ func (s *Shard) Write(position multiraft.Position, rows iter.Seq2[string, []byte
 	defer batch.Close()
 	err = errors.Join(err, batch.Set([]byte(s.prefix+positionKey), encoded, nil), s.addLink(batch, position.Index))
 	for key, value := range rows {
+		if batch.Count() == longWriteRowCount {
+			threads.BeginBlockingCall()
+			defer threads.EndBlockingCall()
+		}
 		if value == nil {
 			err = errors.Join(err, batch.Delete([]byte(s.prefix+key), nil))
 		} else {
@@ -112,7 +119,6 @@ func (s *Shard) Write(position multiraft.Position, rows iter.Seq2[string, []byte
 		return err
 	}
 	defer s.shardList.setStored(s.id, true)
-	threads.RequestAll()
 	return batch.Commit(pebble.Sync)
 }
 

@@ -224,7 +224,7 @@ func (r *Replica) downloadDatabase(ctx context.Context, node model.NodeID, layer
 	}
 	defer os.Remove(file.Name())
 	content := &io.LimitedReader{R: response.Body, N: math.MaxInt64}
-	if err := errors.Join(write(file, content), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(write(file, content), threads.RunBlockingCall(file.Sync), file.Close()); err != nil {
 		return 0, err
 	}
 	return math.MaxInt64 - content.N, commit(file.Name())
@@ -292,7 +292,6 @@ func (r *Replica) verifyDatabase(ctx context.Context, layerID model.LayerID) err
 }
 
 func (r *Replica) lockDatabase(id model.RepoID) *sync.Mutex {
-	threads.RequestAll() // The caller writes, syncs or removes a file.
 	mutex := &r.databaseLocks[int(id[len(id)-1])%len(r.databaseLocks)]
 	mutex.Lock()
 	return mutex

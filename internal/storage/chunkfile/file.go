@@ -186,6 +186,6 @@ func (f *File) Release() {
 		if f.mapping != nil {
 			_ = syscall.Munmap(f.mapping) // Fails only for a slice that Mmap did not return.
 		}
-		f.file.Close()
+		closeFile(f.file, f.size)
 	}
 }

@@ -153,7 +153,8 @@ func (w *Writer) writeThroughCache(data []byte) error {
 }
 
 func (w *Writer) appendDirectly(data []byte) error {
-	threads.RequestAll()
+	threads.BeginBlockingCall()
+	defer threads.EndBlockingCall()
 	file, err := os.OpenFile(w.Path(), os.O_WRONLY|unix.O_DIRECT, 0)
 	if err != nil {
 		return err
@@ -212,7 +213,16 @@ func (w *Writer) Finish() error {
 // Close closes the file and removes it unless it has been renamed. It is idempotent.
 func (w *Writer) Close() {
 	os.Remove(w.Path())
-	w.file.Close()
+	closeFile(w.file, w.size)
+}
+
+// closeFile frees the pages and blocks of a file that has been removed, which takes long for a large size.
+func closeFile(file *os.File, size int64) {
+	if size >= ChunkBytes {
+		threads.BeginBlockingCall()
+		defer threads.EndBlockingCall()
+	}
+	file.Close()
 }
 
 // RemoveAbandoned removes the files of directory whose Writer's process has ended.

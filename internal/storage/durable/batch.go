@@ -36,16 +36,16 @@ func (b *Batch) Sync() (err error) {
 	if len(paths) == 0 {
 		return nil
 	}
-	threads.RequestAll()
 	if len(paths) > maxSeparateSyncs {
-		err = os.NewSyscallError("syncfs", unix.Syncfs(int(b.directory.Fd()))) // It is not timed, because it waits for every dirty page.
+		// It is not timed, because it waits for every dirty page.
+		err = threads.RunBlockingCall(func() error { return os.NewSyscallError("syncfs", unix.Syncfs(int(b.directory.Fd()))) })
 	} else {
 		for _, path := range paths {
 			err = errors.Join(err, SyncFile(path))
 		}
 	}
 	// This also follows syncfs, which on ext4 without a journal writes metadata after its flush of the device.
-	return errors.Join(err, diskio.Write(b.directory.Name(), b.directory.Sync))
+	return errors.Join(err, diskio.WriteAndWait(b.directory.Name(), b.directory.Sync))
 }
 
 // Close does not sync.

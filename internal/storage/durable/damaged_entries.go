@@ -58,7 +58,7 @@ func RebuildDirectoryWithout(omittedPath, quarantineDirectory string) error {
 
 // RemoveOrQuarantineDirectory removes directory, or moves it under quarantineDirectory if it has an unremovable file.
 func RemoveOrQuarantineDirectory(directory, quarantineDirectory string) error {
-	if err := os.RemoveAll(directory); !IsUnremovable(err) {
+	if err := RemoveAll(directory); !IsUnremovable(err) {
 		return err
 	}
 	return quarantineDirectoryTree(directory, quarantineDirectory)
@@ -84,7 +84,7 @@ func RemoveTemporaryDirectories(quarantineDirectory string, directories ...strin
 
 // ClearQuarantine removes quarantineDirectory, except for the files that are still unremovable.
 func ClearQuarantine(quarantineDirectory string) error {
-	err := os.RemoveAll(quarantineDirectory)
+	err := RemoveAll(quarantineDirectory)
 	if IsUnremovable(err) {
 		slog.Warn("cannot remove a file that was set aside; check the file system", "error", err)
 		return nil

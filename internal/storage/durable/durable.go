@@ -15,8 +15,10 @@ import (
 // WriteFile atomically replaces path with data, with mode 0600. Calls for one path must not
 // run concurrently.
 func WriteFile(path string, data []byte) error {
-	threads.RequestAll()
-	return diskio.Write(filepath.Dir(path), func() error { return replaceFile(path, data) })
+	if err := diskio.WriteAndWait(filepath.Dir(path), func() error { return replaceFile(path, data) }); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
 }
 
 func replaceFile(path string, data []byte) error {
@@ -30,9 +32,8 @@ func replaceFile(path string, data []byte) error {
 	}
 	if err != nil {
 		_ = os.Remove(file.Name()) // The partial file would keep the disk full.
-		return err
 	}
-	return SyncDirectory(filepath.Dir(path))
+	return err
 }
 
 // SyncDirectory makes the creations, renames and removals in the directory at path durable.
@@ -42,8 +43,7 @@ func SyncDirectory(path string) error { return syncPath(path, path) }
 func SyncFile(path string) error { return syncPath(filepath.Dir(path), path) }
 
 func syncPath(directory, path string) error {
-	threads.RequestAll()
-	return diskio.Write(directory, func() error {
+	return diskio.WriteAndWait(directory, func() error {
 		file, err := os.Open(path)
 		if err != nil {
 			return err
@@ -53,7 +53,17 @@ func syncPath(directory, path string) error {
 }
 
 // Sync makes the content of file durable.
-func Sync(file *os.File) error { return diskio.Write(filepath.Dir(file.Name()), file.Sync) }
+func Sync(file *os.File) error { return diskio.WriteAndWait(filepath.Dir(file.Name()), file.Sync) }
+
+// Remove is os.Remove as a blocking call, because freeing blocks can wait for the device. It does not sync.
+func Remove(path string) error {
+	return threads.RunBlockingCall(func() error { return os.Remove(path) })
+}
+
+// RemoveAll is Remove for os.RemoveAll.
+func RemoveAll(path string) error {
+	return threads.RunBlockingCall(func() error { return os.RemoveAll(path) })
+}
 
 // WriteAt is file.WriteAt, observed by package diskio.
 func WriteAt(file *os.File, data []byte, offset int64) (count int, err error) {
@@ -66,8 +76,7 @@ func WriteAt(file *os.File, data []byte, offset int64) (count int, err error) {
 
 // SyncRange calls sync_file_range. That only paces writeback, so a kernel without the system call is not an error.
 func SyncRange(file *os.File, offset, length int64, flags int) error {
-	threads.RequestAll()
-	return diskio.Write(filepath.Dir(file.Name()), func() error { return syncRange(file, offset, length, flags) })
+	return diskio.WriteAndWait(filepath.Dir(file.Name()), func() error { return syncRange(file, offset, length, flags) })
 }
 
 func syncRange(file *os.File, offset, length int64, flags int) error {

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -91,7 +90,7 @@ func (s *Store) removeIfExpired(id model.ExtentID, now time.Time) {
 	if file != nil {
 		file.Release()
 	}
-	err := os.Remove(s.getPath(id))
+	err := durable.Remove(s.getPath(id))
 	if durable.IsUnremovable(err) {
 		err = s.quarantineFile(id, err)
 	}

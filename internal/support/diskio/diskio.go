@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/threads"
 )
 
 // WriteAllowance is the part of a write that is no stall, because a sync on a busy disk can wait for many dirty pages.
@@ -65,6 +67,11 @@ func Write(directory string, write func() error) error {
 		ReportFailure(directory)
 	}
 	return err
+}
+
+// WriteAndWait is Write for an operation that usually waits for the device, such as a sync.
+func WriteAndWait(directory string, write func() error) error {
+	return threads.RunBlockingCall(func() error { return Write(directory, write) })
 }
 
 // IsDeviceError is false for a shortage of space, descriptors or memory, and for the errors that a concurrent removal causes.

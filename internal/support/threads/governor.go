@@ -6,6 +6,7 @@
 package threads
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -44,20 +45,24 @@ var changesTotal = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "gitfleet_thread_count_changes_total", Help: "Changes of GOMAXPROCS.",
 })
 
-// GetLimit returns the value that GOMAXPROCS had at the first call, which Govern never exceeds.
+// GetLimit returns the value that GOMAXPROCS had at the first call, which Govern exceeds only by spare processors.
 var GetLimit = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
 
 var (
 	hasLongWork    atomic.Bool
 	longWorkSignal = wait.NewSignal()
+	// GOMAXPROCS is the sum of these, which are 0 in a process without a governor.
+	currentCount, currentSpareCount atomic.Int64
 )
 
+// GetCount returns GOMAXPROCS without the spare processors of blocking calls.
+func GetCount() int { return cmp.Or(int(currentCount.Load()), GetLimit()) }
+
 // IsAtLimit reports whether the process may use all of its CPUs.
-func IsAtLimit() bool { return runtime.GOMAXPROCS(0) >= GetLimit() }
+func IsAtLimit() bool { return GetCount() >= GetLimit() }
 
 // RequestAll raises GOMAXPROCS to the limit for at least singleThreadHold. It precedes each step that computes
-// or waits for a disk for milliseconds, which would otherwise delay every request. It does not block.
-// A system call that outlasts the hold keeps no processor, because a change of GOMAXPROCS takes it away.
+// for milliseconds, which would otherwise delay every request. It does not block. See also RunBlockingCall.
 func RequestAll() {
 	if !hasLongWork.Load() && !hasLongWork.Swap(true) && !IsAtLimit() {
 		longWorkSignal.Notify()
@@ -96,12 +101,13 @@ func (p *policy) computeThreadCount(latest sample, currentCount int) int {
 
 func (p *policy) isIdle() bool { return p.averageUsage < idleUsage }
 
-// governor combines the choice of the policy with RequestAll.
+// governor combines the choice of the policy with RequestAll and the blocking calls.
 type governor struct {
 	// sampledCount is the latest choice of the policy.
 	sampledCount int
 	// holdTimeout is nil unless RequestAll holds all threads.
 	holdTimeout <-chan time.Time
+	spares      spareProcessors
 }
 
 // Govern sets GOMAXPROCS until ctx ends. A process calls it once.
@@ -109,7 +115,8 @@ func Govern(ctx context.Context) {
 	p := policy{limit: GetLimit()}
 	g := governor{sampledCount: p.limit}
 	var heap collector
-	defer setThreadCount(p.limit)
+	g.updateSpareCount()
+	defer restoreLimit()
 	startTime, startCPUTime := time.Now(), ReadCPUTime(0)
 	for {
 		period := samplePeriod
@@ -124,13 +131,15 @@ func Govern(ctx context.Context) {
 		heap.collectIfDue(g.sampledCount)
 		endTime, endCPUTime := time.Now(), ReadCPUTime(0)
 		latest := sample{usage: (endCPUTime - startCPUTime).Seconds() / endTime.Sub(startTime).Seconds(), timerDelay: timerDelay}
+		g.spares.recordSample(blockingCalls.takeCallTime(), endTime.Sub(startTime))
 		startTime, startCPUTime = endTime, endCPUTime
-		g.sampledCount = p.computeThreadCount(latest, runtime.GOMAXPROCS(0))
+		g.sampledCount = p.computeThreadCount(latest, GetCount())
 		g.updateThreadCount()
+		g.updateSpareCount()
 	}
 }
 
-// serveRequestsUntil carries out RequestAll. It returns false if ctx ends before deadline.
+// serveRequestsUntil carries out RequestAll and BeginBlockingCall. It returns false if ctx ends before deadline.
 func (g *governor) serveRequestsUntil(ctx context.Context, deadline time.Time) bool {
 	timeout := time.After(time.Until(deadline))
 	for {
@@ -142,8 +151,12 @@ func (g *governor) serveRequestsUntil(ctx context.Context, deadline time.Time) b
 		case <-longWorkSignal:
 		case <-g.holdTimeout:
 			g.holdTimeout = nil
+		case <-blockingCalls.signal:
+		case <-g.spares.holdTimeout:
+			g.spares.holdTimeout = nil
 		}
 		g.updateThreadCount()
+		g.updateSpareCount()
 	}
 }
 
@@ -159,15 +172,32 @@ func (g *governor) updateThreadCount() {
 		return
 	}
 	setThreadCount(GetLimit())
-	hold := samplePeriod // Each change stops the world, and one from several threads saves few wake-ups.
-	if g.sampledCount == 1 {
-		hold = singleThreadHold
+	g.holdTimeout = time.After(getHold(g.sampledCount))
+}
+
+// getHold returns how long the processors last that are added to threadCount. Each change stops the world, and
+// a return to several threads saves few wake-ups.
+func getHold(threadCount int) time.Duration {
+	if threadCount == 1 {
+		return singleThreadHold
 	}
-	g.holdTimeout = time.After(hold)
+	return samplePeriod
+}
+
+func (g *governor) updateSpareCount() {
+	currentSpareCount.Store(int64(g.spares.updateCount(&blockingCalls, GetCount())))
+	setThreadCount(GetCount())
+}
+
+func restoreLimit() {
+	blockingCalls.tolerateAll()
+	currentSpareCount.Store(0)
+	setThreadCount(GetLimit())
 }
 
 func setThreadCount(count int) {
-	if runtime.GOMAXPROCS(count) != count {
+	currentCount.Store(int64(count))
+	if count += int(currentSpareCount.Load()); runtime.GOMAXPROCS(count) != count {
 		changesTotal.Inc()
 	}
 }

@@ -45,6 +45,8 @@ func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (i
 	if len(request.RowIndexes) > 0 {
 		return false, nil
 	}
+	threads.BeginBlockingCall()
+	defer threads.EndBlockingCall()
 	addedSize := countFrameBytes(request.Effects)
 	file, err := openFile(GetPath(dataDirectory, request.Repo), unix.O_RDWR|unix.O_APPEND)
 	if err != nil {
@@ -74,6 +76,8 @@ func CreateWithJournal(dataDirectory string, request *actorapi.CheckpointRequest
 		uint64(frameOverhead+countFrameBytes(request.Effects)) > maxJournalBytes {
 		return false, err
 	}
+	threads.BeginBlockingCall()
+	defer threads.EndBlockingCall()
 	const flags = unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL
 	path := GetPath(dataDirectory, request.Repo)
 	file, err := openFile(path, flags)
@@ -103,7 +107,7 @@ func PreserveEffects(dataDirectory string, request *actorapi.CheckpointRequest) 
 		return err
 	}
 	frames := appendFrames(nil, request.Repo, trailer{seq: request.FirstSeq - 1, journalSize: maxJournalBytes}, request.Effects)
-	return errors.Join(writeDurably(file, frames), file.Close(), durable.SyncDirectory(filepath.Dir(path)))
+	return errors.Join(threads.RunBlockingCall(func() error { return writeDurably(file, frames) }), file.Close(), durable.SyncDirectory(filepath.Dir(path)))
 }
 
 // openFile omits the system calls with which os.OpenFile tries to add a file to the poller.
@@ -124,7 +128,6 @@ func writeDurably(file *os.File, data []byte) error {
 		if _, err := file.Write(data); err != nil {
 			return err
 		}
-		threads.RequestAll() // The caller's request may have ended during a slow write.
 		return os.NewSyscallError("fdatasync", unix.Fdatasync(int(file.Fd())))
 	})
 }

@@ -26,6 +26,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/worker/repodb/pagemap"
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
@@ -92,6 +93,8 @@ func GetPath(dataDirectory string, repo model.RepoID) string {
 
 // Remove deletes a repository's database and what an interrupted Checkpoint left, if they exist.
 func Remove(dataDirectory string, repo model.RepoID) error {
+	threads.BeginBlockingCall()
+	defer threads.EndBlockingCall()
 	path := GetPath(dataDirectory, repo)
 	for _, name := range [...]string{path + temporarySuffix, path} {
 		if err := unix.Unlink(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
