@@ -275,6 +275,8 @@ func TestRestore_writesLFSContentWithAnySettingsOfTheClone(t *testing.T) {
 		"excluded paths":  {sourceScript: "git config -f .lfsconfig lfs.fetchexclude '*.bin'"},
 		"local attribute": {sourceScript: "mkdir -p .git/info; echo '*.dat filter=lfs' > .git/info/attributes; echo rows > new.dat"},
 		"short option":    {targetOptions: `-c filter.lfs.process='git-lfs filter-process -s'`},
+		"other filter":    {targetOptions: "-c filter.other.clean=rev -c filter.other.smudge=rev", targetScript: "mkdir -p .git/info; echo 'new.bin filter=other' > .git/info/attributes"},
+		"other encoding":  {targetScript: "mkdir -p .git/info; echo 'new.bin text working-tree-encoding=UTF-16' > .git/info/attributes"},
 		"unset attribute": {sourceScript: "echo x > ./-x.bin; chmod +x ./-x.bin", targetScript: "mkdir -p .git/info; echo '*.bin -filter' > .git/info/attributes"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -325,7 +327,9 @@ func TestKnownIssue_patchLacksAnUnstagedLFSPointer(t *testing.T) {
 	origin := startTest(t)
 	source := origin.clone("")
 	source.run(printPointer + " > sample.wav")
-	paths := origin.run("git ls-tree --name-only " + source.save().Commit)
+	saved := source.save()
+	require.Contains(t, strings.Join(saved.Warnings, "\n"), "sample.wav")
+	paths := origin.run("git ls-tree --name-only " + saved.Commit)
 	knownbug.ExpectFailure(t, "the patch of a workspace lacks an unstaged LFS pointer", func(t require.TestingT) {
 		require.Contains(t, paths, "sample.wav")
 	})

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // A clean filter may encrypt a file, as git-crypt does, and nothing tells such a filter from others. So a file with a
@@ -17,6 +18,8 @@ type fileAttributes struct {
 	filter string
 	// isConverted is set by the attributes for line endings, ident and the encoding.
 	isConverted bool
+	// rule has all these attributes as an attributes file spells them, sorted, each followed by a space.
+	rule string
 }
 
 // readAttributes returns the attributes of those paths that have any.
@@ -28,17 +31,24 @@ func readAttributes(git gitRunner, paths []string) (map[string]fileAttributes, e
 	records, err := git.withInput(joinRecords(paths, "\x00")).listRecords("check-attr", "-z", "--stdin", "--all")
 	for ; len(records) >= 3; records = records[3:] {
 		name, key, value := records[0], records[1], records[2]
-		attributes := result[name]
-		switch {
-		case value == "unset":
-			continue
-		case key == "filter" && value != "set":
-			attributes.filter = value
-		case key == "text" || key == "eol" || key == "crlf" || key == "ident" || key == "working-tree-encoding":
-			attributes.isConverted = true
-		default:
+		if !slices.Contains([]string{"crlf", "eol", "filter", "ident", "text", "working-tree-encoding"}, key) {
 			continue
 		}
+		attributes, spelling := result[name], key+"="+value
+		switch value {
+		case "unset":
+			spelling = "-" + key
+		case "set":
+			spelling = key
+		}
+		if key != "filter" {
+			attributes.isConverted = attributes.isConverted || value != "unset"
+		} else if value != "set" && value != "unset" {
+			attributes.filter = value
+		}
+		spellings := append(strings.SplitAfter(attributes.rule, " "), spelling+" ")
+		slices.Sort(spellings)
+		attributes.rule = strings.Join(slices.Compact(spellings), "") // paths repeats a file with a conflict.
 		result[name] = attributes
 	}
 	return result, err
@@ -64,14 +74,15 @@ func (r *restoration) applySmudgeFilters() error {
 	if _, err := git.run("read-tree", r.saved.indexCommit); err != nil {
 		return err
 	}
-	attributes, err := readAttributes(git, listPaths(r.savedFiles))
+	cloneAttributes, err := readAttributes(git, listPaths(r.savedFiles))
 	if err != nil {
 		return err
 	}
+	attributes := r.getSavedAttributes(cloneAttributes)
 	filters, isPointer := values.listFilters(), buildSet(append(listPointerPaths(r.savedDetails), r.savedDetails[kindUnsmudged]...))
 	hasLFSContent := buildSet(r.savedDetails[kindLFSContent])
 	var entries, lfsEntries []indexEntry
-	var unfilteredPaths []string
+	var unfilteredPaths, differingPaths []string
 	for _, entry := range r.savedFiles {
 		switch filter := attributes[entry.path].filter; {
 		case hasLFSContent[entry.path] && filters[lfsFilter]:
@@ -81,6 +92,9 @@ func (r *restoration) applySmudgeFilters() error {
 		case filter == "" || isPointer[entry.path] || slices.Contains(r.savedDetails[kindBypassedFilter], filter):
 		case filters[filter]:
 			entries = append(entries, entry)
+			if attributes[entry.path].rule != cloneAttributes[entry.path].rule {
+				differingPaths = append(differingPaths, entry.path)
+			}
 		default:
 			unfilteredPaths = append(unfilteredPaths, entry.path)
 		}
@@ -89,10 +103,13 @@ func (r *restoration) applySmudgeFilters() error {
 		r.warnings = append(r.warnings, "this clone lacks the filter of "+formatNames(unfilteredPaths)+
 			", so they have their stored form, such as an LFS pointer")
 	}
+	if err := r.addAttributeRules(git, differingPaths, attributes); err != nil {
+		return err
+	}
 	if err := checkOutEntries(git, entries); err != nil {
 		return err
 	}
-	return r.checkOutLFSContent(git, values, lfsEntries)
+	return r.checkOutLFSContent(git, values, lfsEntries, cloneAttributes)
 }
 
 // checkOutEntries adds entries to the index of git, and overwrites their files.

@@ -34,13 +34,17 @@ func SelectForkRefs(ctx context.Context, cluster *client.Client, parent, name st
 		return fmt.Errorf("read workspace %s: %w", name, err)
 	}
 	input.Refs = map[string]string{ref: saved.ID}
+	defaultBranch := branchPrefix + repository.DefaultBranch
 	for branchName, branch := range m.branches {
+		// No repository can have such a branch beside its default branch. The workspace still restores it.
+		if branchName != defaultBranch && (isWithin(branchName, defaultBranch) || isWithin(defaultBranch, branchName)) {
+			continue
+		}
 		if strings.ContainsRune(branchName, utf8.RuneError) {
 			return fmt.Errorf("workspace %s has the branch %q, whose name is not UTF-8: rename it, and save again", name, branchName)
 		}
 		input.Refs[branchName] = branch.id
 	}
-	defaultBranch := branchPrefix + repository.DefaultBranch
 	isExplicit := input.ForkPoint != ""
 	if !isExplicit {
 		// The request is invalid if the parent has no fork point.

@@ -13,7 +13,7 @@ import (
 
 const (
 	manifestPrefix = "gitfleet workspace\n\nversion "
-	formatVersion  = "2"
+	formatVersion  = "3"
 	branchPrefix   = "refs/heads/"
 	// detailsFile is the name of the blob with the details, in the tree of the details commit.
 	detailsFile    = "details"
@@ -40,6 +40,8 @@ type manifest struct {
 	shallowCommits []string
 	// isVersion1 is set for a save that has the content of its LFS files, and no record of its boundary.
 	isVersion1 bool
+	// lacksFilterRecords is set for the versions 1 and 2, which have no kindFilter.
+	lacksFilterRecords bool
 }
 
 type branch struct {
@@ -95,7 +97,8 @@ func parseManifest(message string) (manifest, error) {
 		return m, errors.New("the commit was not written by gitfleet workspace save")
 	}
 	version, text, _ := strings.Cut(text, "\n")
-	if m.isVersion1 = version == "1"; !m.isVersion1 && version != formatVersion {
+	m.isVersion1, m.lacksFilterRecords = version == "1", version == "1" || version == "2"
+	if !m.lacksFilterRecords && version != formatVersion {
 		return m, fmt.Errorf("the format version is %q, and this gitfleet reads 1 to %s: upgrade it", version, formatVersion)
 	}
 	isID := objectIDPattern.MatchString
@@ -134,7 +137,8 @@ const (
 	kindPointer         = "lfs-pointer"     // The value is an encoded pointerFile.
 	kindLFSContent      = "lfs-content"     // A file that has the content of the LFS object to which its blob points.
 	kindBypassedFilter  = "bypassed-filter" // The value is the name of a filter whose files have their content.
-	kindUnsmudged       = "unsmudged"       // A file that a restore does not pass through its filter, such as an LFS pointer.
+	kindUnsmudged       = "unsmudged"       // In version 2, a file that a restore does not pass through its filter.
+	kindFilter          = "filter"          // The value is a result of formatFilterRecord.
 	kindCRLF            = "crlf"            // A file that has CRLF in place of each LF of its blob.
 	kindOmitted         = "omitted"         // The value describes something that is not stored.
 )
@@ -164,6 +168,8 @@ func parseDetails(text string) (details, error) {
 			isValid = isWorkingTreePath(parseIndexEntry(value).path)
 		case kindSkipWorktree, kindAssumeUnchanged, kindUnsmudged, kindLFSContent, kindCRLF:
 			isValid = isWorkingTreePath(value)
+		case kindFilter:
+			_, _, isValid = parseFilterRecord(value)
 		case kindPointer:
 			_, isValid = parsePointerFile(value)
 		case kindDirectory:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"gitfleet/internal/git/lfs"
@@ -28,7 +29,7 @@ func (c *clone) uploadLFSObjects(commit string, allowsIncomplete bool) bool {
 
 // checkOutLFSContent writes the objects of the pointers in entries. It overrides each setting that would leave a pointer,
 // and supplies the attribute, which the clone that saved may have had outside its working tree.
-func (c *clone) checkOutLFSContent(git gitRunner, values configuration, entries []indexEntry) error {
+func (c *clone) checkOutLFSContent(git gitRunner, values configuration, entries []indexEntry, attributes map[string]fileAttributes) error {
 	if len(entries) == 0 {
 		return nil
 	}
@@ -43,7 +44,12 @@ func (c *clone) checkOutLFSContent(git gitRunner, values configuration, entries 
 	}
 	git = git.withVariables("GIT_LFS_SKIP_SMUDGE=0", "GIT_LFS_SKIP_DOWNLOAD_ERRORS=0").withSettings("core.attributesFile="+attributesPath,
 		"filter.lfs.required=true", "lfs.fetchinclude=", "lfs.fetchexclude=", "lfs.skipdownloaderrors=false")
-	if err := checkOutEntries(git, entries); err != nil {
+	// Another filter or a conversion would change the pointer, so such a file keeps it for smudgeLFSPointer.
+	isConverted := func(entry indexEntry) bool {
+		own := attributes[entry.path]
+		return own.isConverted || own.filter != "" && own.filter != lfsFilter
+	}
+	if err := checkOutEntries(git, slices.DeleteFunc(slices.Clone(entries), isConverted)); err != nil {
 		return err
 	}
 	for _, entry := range entries { // Other attributes take precedence over core.attributesFile.

@@ -122,7 +122,7 @@ func TestFormat_refusesInvalidInput(t *testing.T) {
 	valid := manifest{head: id, indexCommit: id}.encode()
 	for message, expectedError := range map[string]string{
 		"An ordinary commit": "not written by",
-		strings.Replace(valid, "version 2", "version 3", 1): "upgrade",
+		strings.Replace(valid, "version 3", "version 4", 1): "upgrade",
 		valid + "branch refs/tags/v1 " + id:                 "invalid line",
 		valid + "details --option":                          "invalid line",
 		manifestPrefix + "1\nhead " + id:                    "lacks",
@@ -131,7 +131,7 @@ func TestFormat_refusesInvalidInput(t *testing.T) {
 		require.ErrorContains(t, err, expectedError)
 	}
 	for _, record := range []string{"directory ../outside", "directory /root", "skip-worktree a/.GIT/hooks", "lfs-pointer 100644 00\t.git/config",
-		"lfs-pointer 120000 00\ta", "unknown a", "conflict a"} {
+		"lfs-pointer 120000 00\ta", "unknown a", "conflict a", "filter filter=x\n* filter=y \ta", "filter filter=x diff=y \ta", "filter text \ta", "filter filter=x \t../a"} {
 		_, err := parseDetails(record)
 		require.ErrorContains(t, err, "invalid record")
 	}

@@ -36,6 +36,7 @@ type Result struct {
 	// Omitted describes what the save left out, apart from ignored files.
 	Omitted []string `json:"omitted"`
 	// Warnings name the ignored files that a restore has moved or whose rules it has removed, and those without their filter.
+	// For a save, they name the stored files that its patch lacks.
 	Warnings []string `json:"warnings,omitempty"`
 }
 
@@ -135,7 +136,11 @@ func (c *clone) saveWithFilters(filters map[string]bool, d details) (*Result, er
 		return nil, err
 	}
 	c.writeKnownTip(commit)
-	return c.newResult(commit, d), nil
+	result := c.newResult(commit, d)
+	if paths := listPointerPaths(d); len(paths) > 0 {
+		result.Warnings = []string{"the patch lacks the unstaged LFS pointers " + formatNames(paths) + ", whose objects may exist nowhere; a restore writes them"}
+	}
+	return result, nil
 }
 
 // completeManifest adds the boundary, the files and the details to m, and checks that a restore can parse the result.

@@ -25,6 +25,8 @@ type snapshot struct {
 	withheldPaths map[string]bool
 	// cleanedPaths has the files whose content another filter than Git LFS may have changed.
 	cleanedPaths []string
+	// stagedUnreadablePaths has the unreadable files whose staged blob is stored.
+	stagedUnreadablePaths []string
 
 	// patchTree is the tree that git add --all would stage, so its difference from a commit is that of git diff.
 	patchTree string
@@ -54,6 +56,9 @@ func (c *clone) writeSnapshot(index *indexCopy, filters map[string]bool, previou
 		return nil, err
 	}
 	if err := s.writeTrees(buildSet(index.details[kindSkipWorktree])); err != nil {
+		return nil, err
+	}
+	if err := s.recordFilters(); err != nil {
 		return nil, err
 	}
 	if len(s.cleanedPaths) > 0 {
@@ -88,9 +93,6 @@ func (s *snapshot) isKnown(id string) (bool, error) {
 func (s *snapshot) withholdFiles() error {
 	for name, entry := range s.rawEntries {
 		filter, isStaged := s.attributes[name].filter, entry.id == s.indexEntries[name].id
-		if isStaged && filter == lfsFilter {
-			s.details.add(kindUnsmudged, name)
-		}
 		if isStaged || s.symlinks[name] {
 			continue
 		}
@@ -221,8 +223,10 @@ func (s *snapshot) writeTrees(isSparse map[string]bool) (err error) {
 		}
 		switch {
 		case staged.mode == gitlinkMode:
-		case isFiltered[name] || s.withheldPaths[name] || hasPathOrParent(s.unreadablePaths, name) && !isSparse[name]:
+		case isFiltered[name] || s.withheldPaths[name]:
 			changes = append(changes, staged)
+		case hasPathOrParent(s.unreadablePaths, name) && !isSparse[name]:
+			changes, s.stagedUnreadablePaths = append(changes, staged), append(s.stagedUnreadablePaths, name)
 		case isRaw && raw.id != staged.id && staged.id == s.indexEntries[name].id && s.isExpandedBlob(name, staged.id):
 			s.details.add(kindCRLF, name)
 			changes = append(changes, staged)
@@ -258,7 +262,6 @@ func (s *snapshot) withholdFilteredPointer(name string) error {
 		return nil
 	}
 	if isKnown, err := s.isKnown(s.computeBlobID(pointer)); isKnown || err != nil {
-		s.details.add(kindUnsmudged, name)
 		return err
 	}
 	mode := regularMode
