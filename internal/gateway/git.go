@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"net/http"
+	"strconv"
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/gitservice"
@@ -60,6 +61,7 @@ func (s *Server) serveGit(writer http.ResponseWriter, httpRequest *http.Request,
 		}
 		return request.Serve(ctx, s.git, &c.call, response)
 	})
+	refusal := gitservice.GetRefusalCode(err)
 	err = gitservice.ConvertRefusal(request, err)
 	switch {
 	case err == nil:
@@ -80,6 +82,9 @@ func (s *Server) serveGit(writer http.ResponseWriter, httpRequest *http.Request,
 		record.id = chooseRequestID(record.id)
 		header, body := newGitError(status.GetCode(err), err.Error()+" (request "+record.id+")")
 		header.Fields = append(header.Fields, smarthttp.Field{Name: api.RequestIDHeader, Value: record.id})
+		if request.Tunnel != nil && refusal != "" && header.StatusCode == http.StatusGatewayTimeout {
+			header.Fields = append(header.Fields, smarthttp.Field{Name: tunnel.RefusalField, Value: strconv.Itoa(statusCodes[refusal])})
+		}
 		response.Send(header, body)
 		record.statusCode = header.StatusCode
 		record.recordOutcome(ctx, err)

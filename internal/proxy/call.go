@@ -173,7 +173,8 @@ func (c *call) sendResponse() {
 
 // sendRefusal ends a request that was not applied, and whose last transmission ended with failure and err.
 func (c *call) sendRefusal(failure outcome, err error) {
-	if (failure == overloaded || failure == unavailable) && c.relay.head != nil && c.relay.sentHead == nil && !c.mayBeCopy() {
+	hasResponse := (failure == overloaded || failure == unavailable) && c.relay.head != nil && c.relay.sentHead == nil
+	if hasResponse && (!c.mayBeCopy() || c.relay.head.StatusCode == http.StatusGatewayTimeout) {
 		c.metrics.failures.WithLabelValues(string(status.Unavailable)).Inc()
 		c.sendResponse()
 	} else {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -145,7 +146,7 @@ func (r *relay) sendHeldBytes(contentLength int64) error {
 		r.sentHash.SetSeed(hashSeed)
 		fields := make([]httpserver.Field, 0, len(r.head.Fields)+1)
 		for _, field := range r.head.Fields {
-			if field.Name != "Connection" && field.Name != tunnel.ReusableField {
+			if field.Name != "Connection" && field.Name != tunnel.ReusableField && field.Name != tunnel.RefusalField {
 				fields = append(fields, httpserver.Field(field))
 			}
 		}
@@ -208,6 +209,16 @@ var representationFields = []string{"Content-Length", "Content-Range", "Content-
 // hasEqualRepresentation reports whether a client that has the head a can take the body of b.
 func hasEqualRepresentation(a, b *tunnel.ResponseHead) bool {
 	return a == b || a.StatusCode == b.StatusCode && !slices.ContainsFunc(representationFields, func(name string) bool { return findField(a, name) != findField(b, name) })
+}
+
+// getTransmissionStatus returns the status of head, or that of the refusal which it reports as an unknown outcome.
+func getTransmissionStatus(head *tunnel.ResponseHead) int {
+	if head.StatusCode == http.StatusGatewayTimeout {
+		if statusCode, err := strconv.Atoi(findField(head, tunnel.RefusalField)); err == nil {
+			return statusCode
+		}
+	}
+	return head.StatusCode
 }
 
 func findField(head *tunnel.ResponseHead, name string) string {

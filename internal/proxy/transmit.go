@@ -125,7 +125,7 @@ func (c *call) transmit(head *tunnel.RequestHead, body *spool, output *relay) (r
 			_ = stream.Send(new(tunnel.Frame)) // Receive fails too if this does.
 		}
 	}
-	switch statusCode := output.head.StatusCode; statusCode {
+	switch getTransmissionStatus(output.head) {
 	case http.StatusTooManyRequests:
 		if output.isLFSNodeFailure() {
 			return unavailable, c.describeFailure(output.describeResponse())

@@ -26,4 +26,4 @@ The rule for a key that is reused on another repository now accepts any answer. 
 - **`main/x` in place of `main`.** A fork needs its parent's default branch, and a request cannot name another.
 - **A refused forwarded push through the proxy.** The proxy takes the node's 504 for an interruption, finds that its attempt was not applied, and repeats it.
 
-None of the three is a change of a few lines, so none was tried. Each has an expected-failure test.
+None of the three is a change of a few lines, so none was tried. They were fixed later: [the filter rule](../bugs/workspace-filter-rule-of-one-clone.md), [`main/x`](../bugs/workspace-branch-beside-default-branch.md) and [the refusal](../bugs/proxy-hid-refusal.md).

@@ -2,6 +2,7 @@ package gitservice
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -36,6 +37,16 @@ var refusalCauses = map[status.Code]string{
 func isRefusal(code status.Code) bool {
 	_, found := refusalCauses[code]
 	return found
+}
+
+// GetRefusalCode returns the code with which err refuses one transmission of a push, or "" if that may be applied.
+func GetRefusalCode(err error) status.Code {
+	if code := status.GetCode(err); isRefusal(code) {
+		return code
+	} else if errors.Is(err, errPossibleCopy) {
+		return status.Conflict
+	}
+	return ""
 }
 
 // ConvertRefusal returns err, or an unknown outcome if err refuses what may be the copy of a push.

@@ -13,6 +13,9 @@ const (
 
 	// ReusableField marks the capabilities of protocol v2 if they are the same for as long as the token is valid.
 	ReusableField = "X-Gitfleet-Reusable"
+	// RefusalField is in a 504 for a push that may be a copy, if this transmission was certainly not applied. It has the
+	// status that the transmission would otherwise get.
+	RefusalField = "X-Gitfleet-Refusal"
 
 	serviceName = "gitfleet.Tunnel"
 	methodName  = "Exchange"
