@@ -26,3 +26,11 @@ source, and whose parent is gone or is the backed-up original. It has an audit r
 The fork is also marked as having an unknown ancestor, so every prune of the parent still counts it as it did while it was unlinked.
 
 Tests: `TestRestore_linksForksToAParentWhoseBackupWasDamagedAtFirst` and `TestRestore_linksForksToAParentWhoseNameWasTakenAtFirst`, which were expected failures.
+
+## A parent that another command restores
+
+A restore linked only the forks that it selected, so `restore team/fork` and then `restore team/base` left the fork unlisted. A restore with a selection now also reads the
+backup's other records. If one is a fork of a selected repository, it lists the cluster and links what was restored from that record, under any name. A parent that is restored under another name gets no link.
+
+Cost: such a restore reads the whole table of records, and lists every repository once if the selection has an unselected fork.
+Test: `TestRestore_linksAForkThatAnotherCommandRestoredBeforeItsParent`.

@@ -13,4 +13,12 @@ A restored repository counts as present only if it has had no push, or its last 
 
 **Tests.** `TestRestore_continuesItsBackupAfterANewerOne`, `TestDelete_keepsTheBackupOfARestoreThatStartsMeanwhile`, `TestDelete_removesTheBackupOfAnAbandonedRestore` and `TestRestore_namesARepositoryThatWasWrittenAfterAnEarlierRestore`.
 
-**Limit.** A restore from a store that it cannot write warns and has no such protection.
+## Without write access
+
+Such a restore cannot write a marker. In a directory, it now takes a shared `flock` on the manifest before it reads that, and `delete` holds an exclusive one while it removes a manifest.
+`TestDelete_keepsTheBackupOfARestoreWithoutWriteAccessToADirectory` shows it. The lock ends with its process, so it does not protect an interrupted restore. NFS was not tested.
+
+A bucket has no fix. Reads leave no trace in it, so `delete` sees the same store with and without the restore, and must act alike in both.
+It could only wait for 7 days in every case, but then `delete` would neither erase a secret nor free a full store. The target cluster cannot tell it either, because a store does not know into which clusters it is restored.
+The restore warns, names each repository that it could not read, and exits with 1.
+

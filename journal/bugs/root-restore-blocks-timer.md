@@ -7,4 +7,6 @@
 - **Fix:** The markers are in `locks`, which `create` has made. Their names match no lock.
 - **Test:** `TestRestore_createsNoDirectoryInTheStore`.
 - **Second case,** from a later independent check: a copy of a store can lack the empty `locks`. A restore by root then created it, and the owner's `create` failed too.
-  A directory store now gives each new directory to its own owner, if it may. `TestDirectoryStore_Put_givesANewDirectoryToTheOwnerOfTheStore` shows it, as root.
+  A directory store now gives each new directory to its own owner, if it may.
+- **Third case,** from [another check](../measurements/unchecked-commits-check.md): the files that root wrote stayed root's, with mode 0600. After one `create` or `salvage` by root, the owner could not read that manifest.
+  The store now gives each file to its owner too. The test is now `TestDirectoryStore_Put_givesWhatItCreatesToTheOwnerOfTheStore`.

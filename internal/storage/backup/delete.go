@@ -112,14 +112,24 @@ func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions)
 
 // deleteManifests deletes result.Deleted, after removing from it the backups that a restore needs. A restore writes its marker
 // and then reads the manifest, so the listing after the deletion has the marker of every restore that has read one.
+// A restore without write access locks the manifest instead, and then reads it.
 func deleteManifests(ctx context.Context, lock *storeLock, result *Deletion, options DeleteOptions) error {
 	if _, err := excludeRestoredBackups(ctx, lock, result, options); err != nil {
 		return err
 	}
 	var names []string
 	contents := map[string][]byte{}
-	for _, id := range result.Deleted {
+	for _, id := range slices.Clone(result.Deleted) {
 		name := path.Join(manifestDirectory, id)
+		switch unlock, err := lock.store.Lock(name, true); {
+		case err == nil:
+			defer unlock()
+		case errors.Is(err, objectstore.ErrLocked) && id == options.ID:
+			return fmt.Errorf("`gitfleet backup restore` is reading backup %s", id)
+		case errors.Is(err, objectstore.ErrLocked):
+			result.keepRestoredBackup(id)
+			continue
+		}
 		content, err := lock.store.Get(ctx, name)
 		if err != nil {
 			return err
@@ -146,19 +156,22 @@ func deleteManifests(ctx context.Context, lock *storeLock, result *Deletion, opt
 func excludeRestoredBackups(ctx context.Context, lock *storeLock, result *Deletion, options DeleteOptions) (obsoleteMarkers []string, _ error) {
 	markers, err := listMarkers(ctx, lock.store)
 	for _, marker := range markers {
-		age, index := lock.acquiredAt.Sub(marker.ModifiedAt), slices.Index(result.Deleted, marker.backupID)
-		isRequested := marker.backupID == options.ID
+		age, isRequested := lock.acquiredAt.Sub(marker.ModifiedAt), marker.backupID == options.ID
 		if age > markerLifetime || isRequested && age > lockExpiry {
 			obsoleteMarkers = append(obsoleteMarkers, marker.Name)
-		} else if index >= 0 {
-			result.Deleted = slices.Delete(result.Deleted, index, index+1)
-			result.addWarning("backup %s is kept, because its restore is unfinished", marker.backupID)
+		} else if slices.Contains(result.Deleted, marker.backupID) {
+			result.keepRestoredBackup(marker.backupID)
 			if isRequested {
 				err = fmt.Errorf("`gitfleet backup restore` is reading backup %s; if it has stopped, run the command again in %s", options.ID, (lockExpiry - age).Round(time.Second))
 			}
 		}
 	}
 	return obsoleteMarkers, err
+}
+
+func (d *Deletion) keepRestoredBackup(id string) {
+	d.Deleted = slices.DeleteFunc(d.Deleted, func(deletedID string) bool { return deletedID == id })
+	d.addWarning("backup %s is kept, because its restore is unfinished", id)
 }
 
 func (d *Deletion) addWarning(format string, arguments ...any) {

@@ -122,7 +122,7 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 		plan: restorePlan{
 			records: scratch.getTable("r"), names: scratch.getTable("n"), sharedLayers: scratch.getTable("s"),
 			ancestors: scratch.getTable("a"), layers: scratch.getTable("l"), collectedVersions: scratch.getTable("c"), layerlessParents: scratch.getTable("p"),
-			restoredForks: scratch.getTable("f"),
+			restoredForks: scratch.getTable("f"), unselectedForks: scratch.getTable("u"),
 		},
 		outcomes: scratch.getTable("o"), versions: scratch.getTable("v"), damagedVersions: scratch.getTable("d"), exportErrors: scratch.getTable("e"),
 		loggedBytes: semaphore.NewWeighted(maxLoggedBytes), fileSlots: semaphore.NewWeighted(maxConcurrentFiles),

@@ -3,7 +3,9 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -53,6 +55,8 @@ type restoreMarker struct {
 	isContinued bool
 	// lock renews the object. It is nil if the store has refused that.
 	lock *storeLock
+	// unlockManifest, unless it is nil, releases the shared lock that replaces a refused object.
+	unlockManifest func()
 	// superseded has the names of the other markers that the same command would continue.
 	superseded []string
 }
@@ -87,15 +91,27 @@ func writeRestoreMarker(ctx context.Context, store objectstore.Store, clusterID 
 	if marker.isContinued && options.ID == "" {
 		options.Log("continuing the interrupted restore of backup %s; --backup selects another", marker.backupID)
 	}
-	if marker.lock, err = writeRenewedObject(ctx, store, marker.Name); err != nil {
-		options.Log("warning: the store is not writable, so stop `gitfleet backup delete` until this restore is finished, and repeat it only with --backup %s: %v", marker.backupID, err)
-		marker.lock = nil
+	lock, writeErr := writeRenewedObject(ctx, store, marker.Name)
+	if writeErr == nil {
+		marker.lock = lock
+		return marker, nil
+	}
+	switch marker.unlockManifest, err = store.Lock(path.Join(manifestDirectory, marker.backupID), false); {
+	case errors.Is(err, objectstore.ErrLocked):
+		return nil, fmt.Errorf("`gitfleet backup delete` is removing backup %s; nothing was restored", marker.backupID)
+	case err == nil:
+		options.Log("warning: the store is not writable, so after an interruption, repeat this restore with --backup %s before `gitfleet backup delete` runs: %v", marker.backupID, writeErr)
+	default:
+		options.Log("warning: the store is not writable, so stop `gitfleet backup delete` until this restore is finished, and repeat it only with --backup %s: %v", marker.backupID, writeErr)
 	}
 	return marker, nil
 }
 
 // close stops the renewal and, unless a repetition of the restore has work left, removes the marker.
 func (m *restoreMarker) close(isUnfinished bool) {
+	if m.unlockManifest != nil {
+		m.unlockManifest()
+	}
 	if m.lock == nil {
 		return
 	}

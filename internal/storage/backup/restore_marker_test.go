@@ -163,7 +163,41 @@ type readOnlyStore struct{ objectstore.Store }
 
 func (readOnlyStore) Put(context.Context, string, []byte) error { return fs.ErrPermission }
 
-func TestDelete_knownIssueRemovesTheBackupOfARestoreWithoutWriteAccess(t *testing.T) {
+func TestDelete_keepsTheBackupOfARestoreWithoutWriteAccessToADirectory(t *testing.T) {
+	store, err := objectstore.Open(t.TempDir(), objectstore.S3Config{})
+	require.NoError(t, err)
+	target, options := newModelCluster(), CreateOptions{IsFull: true, Log: discardLog}
+	_, err = Create(t.Context(), newFilledCluster(1), store, options)
+	require.NoError(t, err)
+	ids, err := listIDs(t.Context(), store, manifestDirectory)
+	require.NoError(t, err)
+	var deletion *Deletion
+	var createErr, deleteErr, namedDeleteErr error
+	target.beforeCall = func(operation string) error {
+		if operation == backupapi.BeginOperation {
+			_, createErr = Create(t.Context(), newFilledCluster(1), store, options)
+			deletion, deleteErr = Delete(t.Context(), store, DeleteOptions{KeptCount: 1})
+			_, namedDeleteErr = Delete(t.Context(), store, DeleteOptions{ID: ids[0]})
+		}
+		return nil
+	}
+	report, err := Restore(t.Context(), target, readOnlyStore{store}, RestoreOptions{Log: discardLog})
+	require.NoError(t, errors.Join(err, createErr, deleteErr))
+	require.EqualValues(t, 1, report.RestoredCount)
+	require.Empty(t, deletion.Deleted)
+	require.ErrorContains(t, namedDeleteErr, "is reading backup")
+
+	unlock, err := store.Lock(path.Join(manifestDirectory, ids[0]), true)
+	require.NoError(t, err)
+	_, err = Restore(t.Context(), newModelCluster(), readOnlyStore{store}, RestoreOptions{ID: ids[0], Log: discardLog})
+	require.ErrorContains(t, err, "is removing backup")
+	unlock()
+	deletion, err = Delete(t.Context(), store, DeleteOptions{KeptCount: 1})
+	require.NoError(t, err)
+	require.Equal(t, ids, deletion.Deleted)
+}
+
+func TestDelete_knownIssueRemovesTheBackupOfARestoreWithoutWriteAccessToABucket(t *testing.T) {
 	target, store := newModelCluster(), newMemoryStore()
 	createBackup(t, newFilledCluster(1), store, false)
 	var deletion *Deletion
@@ -179,7 +213,7 @@ func TestDelete_knownIssueRemovesTheBackupOfARestoreWithoutWriteAccess(t *testin
 	report, err := Restore(t.Context(), target, readOnlyStore{store}, RestoreOptions{Log: discardLog})
 	require.NoError(t, errors.Join(err, deleteErr))
 	require.Equal(t, 1, int(report.RestoredCount+report.FailedCount))
-	knownbug.ExpectFailure(t, "delete removes the backup that a restore without write access is reading", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "delete removes the backup that a restore without write access is reading from a bucket", func(t require.TestingT) {
 		require.Empty(t, deletion.Deleted)
 	})
 }

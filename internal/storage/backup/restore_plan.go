@@ -28,8 +28,11 @@ type restorePlan struct {
 	collectedVersions scratchTable
 	// layerlessParents has a key for the parent of each selected fork that inherits no layer of it, and for its copy sources.
 	layerlessParents scratchTable
-	// restoredForks has the backed-up record of each selected fork that an earlier run has restored, under its id and its ParentID in the cluster.
+	// restoredForks has the backed-up record of each fork that an earlier run has restored, with its name in the cluster,
+	// under its id and its ParentID in the cluster.
 	restoredForks scratchTable
+	// unselectedForks has the records that are not selected, but whose parent is.
+	unselectedForks scratchTable
 }
 
 func (o *RestoreOptions) selectsOneRepository() bool { return strings.Contains(o.Selection, "/") }
@@ -105,6 +108,9 @@ func (r *restoration) buildPlan(ctx context.Context, m *manifest) error {
 	if err == nil && !isFound && r.report.FailedCount == 0 {
 		return fmt.Errorf("backup %s has no repository or namespace %s", r.report.ID, r.options.Selection)
 	} else if err != nil {
+		return err
+	}
+	if err := r.addUnselectedForks(ctx, m); err != nil {
 		return err
 	}
 	return r.plan.loadLayerEntries(ctx, r.store, m.Layers)

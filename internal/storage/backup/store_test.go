@@ -39,6 +39,8 @@ func newMemoryStore() *memoryStore {
 	return &memoryStore{contents: map[string][]byte{}, modifiedAt: map[string]time.Time{}, remainingWrites: -1}
 }
 
+func (s *memoryStore) Lock(string, bool) (func(), error) { return nil, errors.ErrUnsupported }
+
 func (s *memoryStore) failAfter(writeCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

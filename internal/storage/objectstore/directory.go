@@ -24,23 +24,20 @@ func (s directoryStore) Put(ctx context.Context, name string, data []byte) error
 		return err
 	}
 	if errors.Is(statErr, fs.ErrNotExist) {
-		_ = s.copyOwner(directory) // Only root may do so, and not on every file system.
+		s.copyOwner(directory)
 	}
-	return durable.WriteFile(s.getPath(name), data)
+	if err := durable.WriteFile(s.getPath(name), data); err != nil {
+		return err
+	}
+	s.copyOwner(s.getPath(name))
+	return nil
 }
 
-// copyOwner gives directory to the owner of the store, who could not use one that root has created.
-func (s directoryStore) copyOwner(directory string) error {
-	info, err := os.Stat(string(s))
-	if err != nil {
-		return err
+// copyOwner gives path to the owner of the store, who could not read what root has created.
+func (s directoryStore) copyOwner(path string) {
+	if info, err := os.Stat(string(s)); err == nil {
+		_ = os.Lchown(path, int(info.Sys().(*syscall.Stat_t).Uid), -1) // Only root may do so, and not on every file system.
 	}
-	file, err := os.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.Chown(int(info.Sys().(*syscall.Stat_t).Uid), -1)
 }
 
 // createDirectory is os.MkdirAll that makes each new directory durable.
@@ -91,6 +88,25 @@ func (s directoryStore) Delete(ctx context.Context, name string) error {
 		return context.Cause(ctx)
 	}
 	return ignoreAbsence(cmp.Or(os.Remove(s.getPath(name)), durable.SyncDirectory(filepath.Dir(s.getPath(name)))))
+}
+
+func (s directoryStore) Lock(name string, isExclusive bool) (unlock func(), err error) {
+	access, operation := os.O_RDONLY, syscall.LOCK_SH
+	if isExclusive {
+		access, operation = os.O_RDWR, syscall.LOCK_EX // NFS requires that access for this operation.
+	}
+	file, err := os.OpenFile(s.getPath(name), access, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), operation|syscall.LOCK_NB); err != nil {
+		file.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, ErrLocked
+		}
+		return nil, err
+	}
+	return func() { file.Close() }, nil
 }
 
 func ignoreAbsence(err error) error {

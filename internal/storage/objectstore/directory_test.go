@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDirectoryStore_Put_givesANewDirectoryToTheOwnerOfTheStore(t *testing.T) {
+func TestDirectoryStore_Put_givesWhatItCreatesToTheOwnerOfTheStore(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can change the owner of a directory")
 	}
@@ -18,7 +18,9 @@ func TestDirectoryStore_Put_givesANewDirectoryToTheOwnerOfTheStore(t *testing.T)
 		t.Skipf("user %d cannot own a directory here: %v", ownerID, err)
 	}
 	require.NoError(t, store.Put(t.Context(), "locks/marker", nil))
-	info, err := os.Stat(store.getPath("locks"))
-	require.NoError(t, err)
-	require.EqualValues(t, ownerID, info.Sys().(*syscall.Stat_t).Uid)
+	for _, name := range []string{"locks", "locks/marker"} {
+		info, err := os.Stat(store.getPath(name))
+		require.NoError(t, err)
+		require.EqualValues(t, ownerID, info.Sys().(*syscall.Stat_t).Uid, name)
+	}
 }

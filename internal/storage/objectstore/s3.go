@@ -167,6 +167,8 @@ func (s *s3Store) readPage(ctx context.Context, input *s3.ListObjectsV2Input) (*
 	}
 }
 
+func (s *s3Store) Lock(string, bool) (func(), error) { return nil, errors.ErrUnsupported }
+
 func (s *s3Store) Delete(ctx context.Context, name string) error {
 	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name)})
 	if isNoSuchKey(err) {

@@ -3,6 +3,7 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -19,7 +20,13 @@ type Store interface {
 	List(ctx context.Context, directory string) ([]Object, error)
 	// Delete succeeds if the object is absent.
 	Delete(ctx context.Context, name string) error
+	// Lock takes an advisory lock on an object until unlock is called or the process ends, and does not wait. A shared
+	// lock needs no write access. A bucket has no locks.
+	Lock(name string, isExclusive bool) (unlock func(), err error)
 }
+
+// ErrLocked is the error of Store.Lock for an object with a conflicting lock.
+var ErrLocked = errors.New("another process has locked the object")
 
 // Object is an element of a listing. ModifiedAt is from the clock of the store.
 type Object struct {
