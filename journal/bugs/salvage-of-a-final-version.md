@@ -6,6 +6,7 @@
 - **Cause:** without a record, a salvage takes the newest version of a database. That is now the final one, which has no packs.
   By the code, a database ahead of its log and a history that a forced recovery has set aside had the same fault. Those two were not run.
 - **Invariant:** a salvage never chooses a final version while the database has an earlier one.
-- **Fix:** all three cases skip it. It is the only version that has refs although its totals count none, so no format changes.
-- **Test:** `TestSalvage_savesWhatAForkInheritsFromAPurgedParentWithoutARecord`.
+- **Fix:** all three cases skip it. It has `layer.FinalTotals`, which no refs have.
+- **Wrong guess:** that it is recognized by having refs although its totals count none. [Another check](../measurements/unchecked-commits-check.md) purged a fork that had deleted its only own branch, and the salvage again lacked the objects.
+- **Test:** `TestSalvage_savesWhatAForkInheritsFromAPurgedParentWithoutARecord` and `TestSalvage_savesWhatAForkInheritsFromAPurgedParentWithoutOwnRefs`.
 - **Cost:** one more read of a purged repository's database, or of one that was set aside.

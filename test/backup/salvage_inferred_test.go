@@ -73,18 +73,41 @@ func TestSalvage_namesAForkWithoutItsRecord(t *testing.T) {
 func TestSalvage_savesWhatAForkInheritsFromAPurgedParentWithoutARecord(t *testing.T) {
 	t.Parallel()
 	f, tree := startSalvageFixture(t, 1, 1), testcluster.NewWorkTree(t)
-	node := f.Nodes[0]
-	id := node.CreateRepository("team/baseline").ID
+	id := f.Nodes[0].CreateRepository("team/baseline").ID
 	f.pushFile(tree, "team/baseline", inlineBytes)
 	f.forkRepository("team/baseline", api.ForkRequest{Name: "run/fork"})
 	inheritedRefs := f.listRefs("run/fork")
 	f.pushFile(tree, "team/baseline", inlineBytes)
-	require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/baseline"))
+	f.salvagePurgedParent("team/baseline", id)
+	f.restoreVerified(f, "salvaged/"+id, "saved/baseline")
+	f.requireIntact("saved/baseline", inheritedRefs)
+}
+
+func TestSalvage_savesWhatAForkInheritsFromAPurgedParentWithoutOwnRefs(t *testing.T) {
+	t.Parallel()
+	f, tree := startSalvageFixture(t, 1, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/baseline")
+	f.commitFile("team/baseline", inlineBytes)
+	id := f.Nodes[0].ForkRepository("team/baseline", "team/middle").ID
+	commit := tree.CommitFile("topic", []byte("topic"))
+	tree.RunGit("push", f.getRemote("team/middle"), "main:topic")
+	f.forkRepository("team/middle", api.ForkRequest{Name: "run/fork"})
+	tree.RunGit("push", f.getRemote("team/middle"), ":topic")
+	f.salvagePurgedParent("team/middle", id)
+	f.restoreVerified(f, "salvaged/"+id, "saved/middle")
+	require.True(t, f.isCommitReadable("saved/middle", commit))
+}
+
+// salvagePurgedParent purges the parent of run/fork, which has had one write before the fork and one after it. It then
+// salvages a copy of the disk without its catalog.
+func (f *fixture) salvagePurgedParent(name, id string) {
+	node := f.Nodes[0]
+	require.NoError(f.t, f.admin.PurgeRepository(f.t.Context(), name))
 	idBytes, err := hex.DecodeString(id)
-	require.NoError(t, err)
+	require.NoError(f.t, err)
 	f.waitForDatabase("run/fork")
-	filler := testcluster.CloneWorkTree(t, f.getRemote("other/filler"))
-	testcluster.WaitUntil(t, func() error {
+	filler := testcluster.CloneWorkTree(f.t, f.getRemote("other/filler"))
+	testcluster.WaitUntil(f.t, func() error {
 		const finalSeq = 3
 		versions, err := repodb.ListVersions(node.DataDirectory, model.RepoID(idBytes))
 		if err == nil && len(versions) == 2 && versions[1].Seq == finalSeq {
@@ -95,12 +118,10 @@ func TestSalvage_savesWhatAForkInheritsFromAPurgedParentWithoutARecord(t *testin
 	})
 	node.Kill()
 	lacksCatalog := node.CopyData()
-	require.NoError(t, os.RemoveAll(filepath.Join(lacksCatalog, "catalog")))
+	require.NoError(f.t, os.RemoveAll(filepath.Join(lacksCatalog, "catalog")))
 	f.StartAll()
 	_, err = f.salvageDirectory(lacksCatalog)
-	require.ErrorContains(t, err, "names and settings")
-	f.restoreVerified(f, "salvaged/"+id, "saved/baseline")
-	f.requireIntact("saved/baseline", inheritedRefs)
+	require.ErrorContains(f.t, err, "names and settings")
 }
 
 func TestSalvage_usesADatabaseAheadOfTheLogOnlyInItsHistory(t *testing.T) {

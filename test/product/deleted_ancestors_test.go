@@ -97,6 +97,7 @@ func TestGC_countsADescendantThatHasCopiedTheRemovedObjects(t *testing.T) {
 	testcluster.WaitUntil(t, func() error {
 		result := pruneNow(node, "team/step-0")
 		require.GreaterOrEqual(t, result.RetainingForks, descendantCount)
+		require.LessOrEqual(t, result.RetainingForks, descendantCount+1)
 		require.Empty(t, result.RetainingForkNames, "the descendants keep no version of team/step-0")
 		if result.RetainingForks > descendantCount {
 			return fmt.Errorf("retaining_forks is %d, expected %d", result.RetainingForks, descendantCount)

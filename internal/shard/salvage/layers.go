@@ -62,18 +62,8 @@ func (d *Disk) loadNewestStoredLayer(id model.RepoID) (*layer.Layer, error) {
 	return repodb.Load(nil, root, versions[len(versions)-2], 0)
 }
 
-// isFinalVersion reports whether loaded results from a catalog.Commit with IsFinal. Only that leaves refs which Totals omits.
-func isFinalVersion(loaded *layer.Layer) bool {
-	if len(loaded.Packs) > 0 || loaded.Totals.RefCount > 0 {
-		return false
-	}
-	for entry := range layer.IterateRefEntries(loaded) {
-		if !entry.Ref.ID.IsZero() {
-			return true
-		}
-	}
-	return false
-}
+// isFinalVersion reports whether loaded results from a catalog.Commit with IsFinal.
+func isFinalVersion(loaded *layer.Layer) bool { return loaded.Totals == layer.FinalTotals }
 
 // loadLayer applies logged effects to the newest version that the database has in common with snapshot.
 func (d *Disk) loadLayer(layerID model.LayerID) (_ *layer.Layer, err error) {

@@ -87,6 +87,9 @@ type Totals struct {
 	RefNameBytes int
 }
 
+// FinalTotals marks the version without packs that a deleted repository gets last. No refs have these totals.
+var FinalTotals = Totals{RefNameBytes: 1}
+
 // Effect is the difference between two consecutive versions of a layer.
 type Effect struct {
 	// ID is random. ParentID is the ID of the preceding effect, or 0.

@@ -24,7 +24,7 @@ func (l Leader) retireUnpinnedPacks(id model.RepoID) error {
 	}
 	effect := &layer.Effect{
 		ID: rand.Uint64() | 1, ParentID: repository.State.EffectID, Time: time.Now().UnixMilli(),
-		RetiredPacks: layer.OrdinalRange{Start: math.MinInt64, End: math.MaxInt64},
+		RetiredPacks: layer.OrdinalRange{Start: math.MinInt64, End: math.MaxInt64}, Totals: layer.FinalTotals,
 	}
 	commit := &catalog.Commit{Repo: id, ExpectedSeq: repository.State.Seq, IsFinal: true}
 	commit.Effect = catalog.Effect{Change: model.Change{EffectID: effect.ID}, Data: layer.Encode(effect)}
