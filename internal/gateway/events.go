@@ -162,10 +162,11 @@ func parseEventCursor(cursor string, state *model.RepoState) (uint64, error) {
 	if isKnownVersion && err == nil && id != state.ID.String() {
 		return 0, status.Errorf(status.Conflict, "cursor %.80q belongs to another repository than %s, which has this name now", cursor, state.ID)
 	}
-	if !isKnownVersion || err != nil || seq > state.Seq {
+	if !isKnownVersion || err != nil {
 		return 0, status.Errorf(status.Invalid, "cursor %.80q is neither %q nor the cursor of a retained event", cursor, api.FirstEventCursor)
 	}
-	if cursor != state.Epochs.FormatEventCursor(state.ID, seq) {
+	// Reads are linearizable, so only a forced recovery leaves an issued cursor beyond the last write.
+	if seq > state.Seq || cursor != state.Epochs.FormatEventCursor(state.ID, seq) {
 		return 0, newDroppedCursorError(cursor)
 	}
 	return seq, nil

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -63,19 +62,4 @@ func TestAuditLog_knownIssueLosesAnOperationWithoutAQuorumInACrash(t *testing.T)
 	knownbug.ExpectFailure(t, "a crash loses the audit records of a cluster operation without a quorum", func(t require.TestingT) {
 		require.True(t, slices.ContainsFunc(records, func(record api.AuditRecord) bool { return record.Path == path }), "the records are %+v", records)
 	})
-}
-
-func TestForceRecover_knownIssueCallsADroppedCursorInvalid(t *testing.T) {
-	d := startDataLoss(t)
-	name := d.createRepository("feed", d.rolledBackShard)
-	d.pushCommit(name, 100)
-	var refs api.RefList
-	d.dropWrites(func() {
-		d.pushCommit(name, 100)
-		d.gateway.Call(http.MethodGet, "/v1/repos/"+name+"/refs", nil, &refs)
-	})
-	d.recoverAllShards()
-	statusCode := d.gateway.Send(http.MethodHead, "/v1/repos/"+name+"/events?cursor="+url.QueryEscape(refs.EventCursor), nil).StatusCode
-	require.NotEqual(t, http.StatusOK, statusCode)
-	knownbug.ExpectFailure(t, "a dropped cursor beyond the last write gets 400", func(t require.TestingT) { require.Equal(t, http.StatusConflict, statusCode) })
 }
