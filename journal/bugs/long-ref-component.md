@@ -10,6 +10,10 @@ Pushes, landings, REST calls and forks now refuse to create such a name. An exis
 | Rename them in the upgrade | Programs that use the name through REST or push to it would break, and pinned versions and backups keep it anyway |
 | **List them under an alias in fetches** | Chosen. Nothing stored changes, and every clone gets the commits |
 
-Cost: with protocol v0, a fetch by the full name must use the alias or the id. A push to the alias creates another ref, and the original then gets a new alias.
+Cost: with protocol v0, a fetch by the full name must use the alias or the id.
+
+A push to the alias at first created another ref, and the original then got a new alias, so a clone's `git push` succeeded without updating its branch.
+Such a creation is now rejected. Applying it to the original was rejected: the advertisement for a push has the full name, so git sends no old value to compare.
+`TestUpgrade_rejectsAPushToTheAliasOfAnOverlongRef` shows it.
 
 Tests: the case "long component" of `TestHost_Prepare_appliesRefRules`, `TestUpgrade_repositoryWithAnOverlongRefCanBeFetched` and `TestFindAlias_returnsAStorableAndUnusedName`.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,21 +57,4 @@ func TestUpgrade_knownIssueCollectsNoGarbageFromBeforeVersion3(t *testing.T) {
 	knownbug.ExpectFailure(t, "the daily collection ignores garbage from before cluster version 3", func(t require.TestingT) {
 		require.Equal(t, http.StatusNotFound, statusCode)
 	})
-}
-
-func TestUpgrade_knownIssuePushToTheAliasOfAnOverlongRefCreatesAnother(t *testing.T) {
-	t.Parallel()
-	d := startSingleNode(t, testcluster.Version3Release)
-	target := d.createRepository("team/app", "sha1")
-	remote := d.node.GetRemote(target.Name)
-	target.CommitFile("a", nil)
-	target.RunGit("push", remote, "main", "main:refs/heads/"+strings.Repeat("x", 256))
-	restartWithCurrentBinary(d)
-	listRefs := func() []string { return strings.Split(target.RunGit("ls-remote", remote, "refs/heads/x*"), "\n") }
-	_, alias, _ := strings.Cut(listRefs()[0], "\t")
-	require.Contains(t, alias, "-truncated-")
-	target.CommitFile("b", nil)
-	_, _ = target.TryGit("push", remote, "main:"+alias) // A rejection would be correct too.
-	refs := listRefs()
-	knownbug.ExpectFailure(t, "a push to the alias of an overlong ref creates a separate ref", func(t require.TestingT) { require.Len(t, refs, 1) })
 }

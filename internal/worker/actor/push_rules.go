@@ -34,6 +34,7 @@ const (
 	reasonMissingObject  = protocol.MissingObjectReason
 	reasonObjectFormat   = "object id is not in the repository's object format"
 	reasonNotCommit      = "a branch must point to a commit"
+	reasonAlias          = "this is the alias of an overlong ref; push to its full name, which the REST API lists"
 	reasonAliasRename    = "this would replace an overlong ref by its alias; choose another name, or delete the ref in a separate push"
 )
 
@@ -79,6 +80,9 @@ func (p *push) checkCommand(update *model.RefUpdate) (reason string) {
 	if !exists {
 		if err := protocol.ValidateNewRefName(update.Name); err != nil {
 			return err.Error()
+		}
+		if _, isAlias := (protocol.AliasedRefs{Refs: p.effectBuilder.refs}).Find(update.Name); isAlias {
+			return reasonAlias
 		}
 	}
 	branch, isBranch := strings.CutPrefix(update.Name, protocol.BranchPrefix)
