@@ -19,6 +19,7 @@ var _ shardapi.Backend = (*Router)(nil)
 // Create implements shardapi.Backend.
 func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*model.Repository, error) {
 	bound := *request
+	var reservation *shardapi.IdempotencyRecordCall
 	if request.Parent != nil {
 		parent, err := r.Get(ctx, *request.Parent)
 		if err != nil {
@@ -27,7 +28,7 @@ func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*
 		if err := admitLineage(ctx, parent); err != nil {
 			return nil, err
 		}
-		if err := r.reserveForkKey(ctx, request); err != nil {
+		if reservation, err = r.reserveForkKey(ctx, request); err != nil {
 			return nil, err
 		}
 		bound.Parent = &shardapi.Target{Name: parent.Name, ID: parent.State.ID}
@@ -36,21 +37,13 @@ func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*
 			bound.Limits.ExpiresAt, bound.Limits.MaxBytes = parent.ExpiresAt, parent.MaxBytes
 		}
 	}
-	return decodeResult[model.Repository](r.sendWrite(ctx, &bound.Target,
-		func(leader transport.Endpoint, attempt model.Attempt) (*shardapi.WriteResponse, error) {
-			return shardapi.Create.Call(ctx, leader, &shardapi.CreateCall{Attempt: attempt, Request: bound})
-		}))
-}
-
-// reserveForkKey makes the parent's shard refuse another request with the idempotency key of a fork.
-// The result of the fork is recorded in the shard of its own name.
-func (r *Router) reserveForkKey(ctx context.Context, request *shardapi.CreateRequest) error {
-	shardCount := r.directory.GetShardCount()
-	if request.Idempotency == nil || request.Parent.FindShard(shardCount) == request.Target.FindShard(shardCount) {
-		return nil
+	result, err := r.sendWrite(ctx, &bound.Target, func(leader transport.Endpoint, attempt model.Attempt) (*shardapi.WriteResponse, error) {
+		return shardapi.Create.Call(ctx, leader, &shardapi.CreateCall{Attempt: attempt, Request: bound})
+	})
+	if reservation != nil && status.IsRefusal(err) {
+		r.releaseForkKey(ctx, reservation)
 	}
-	_, err := r.PutIdempotencyRecord(ctx, *request.Parent, *request.Idempotency, msgp.AppendNil(nil))
-	return err
+	return decodeResult[model.Repository](result, err)
 }
 
 // admitLineage charges the activation of a fork of parent, which requests a layer for each ancestor.

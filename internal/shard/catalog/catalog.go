@@ -171,6 +171,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		return c.resolveAttempt(*command.Resolve)
 	case command.PutIdempotencyRecord != nil:
 		return c.recordResult(command, command.PutIdempotencyRecord)
+	case command.ReserveKey != nil:
+		return Outcome{Err: c.reserveKey(command.ReserveKey, command.Time)}
 	case command.AbortFork != nil:
 		c.abortFork(*command.AbortFork)
 	case command.Unpin != nil:

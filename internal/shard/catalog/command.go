@@ -115,6 +115,8 @@ type Command struct {
 	AddClonedTips *ClonedTips `msg:"ct,omitempty"`
 	// PutIdempotencyRecord is recorded under Idempotency and Attempts.
 	PutIdempotencyRecord []byte `msg:"pr,omitempty"`
+	// ReserveKey needs cluster version 6.
+	ReserveKey *KeyReservation `msg:"rk,omitempty"`
 	// Collect continues the search for unreadable extents that earlier commands left unfinished.
 	Collect bool `msg:"cl,omitempty"`
 	// Expire removes a batch of repositories, idempotency records and revocations that expired by Time.
@@ -123,6 +125,14 @@ type Command struct {
 
 // getEarliestTime returns the time with which the command may end a deadline. A deadline begins at Time.
 func (c *Command) getEarliestTime() int64 { return c.Time - c.TimeError }
+
+// KeyReservation binds the key of a fork request in the shard of its parent, or with IsRelease undoes that.
+type KeyReservation struct {
+	Idempotency model.Idempotency `msg:"i"`
+	// Nonce is not empty, and differs for each copy of the request.
+	Nonce     []byte `msg:"n"`
+	IsRelease bool   `msg:"r,omitempty"`
+}
 
 // HousekeepingTask is work that a shard's leader has to do for a repository.
 type HousekeepingTask struct {

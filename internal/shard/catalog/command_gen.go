@@ -353,8 +353,8 @@ func (z CollectionResult) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(57)
-	var zb0001Mask uint64 /* 57 bits */
+	zb0001Len := uint32(58)
+	var zb0001Mask uint64 /* 58 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -576,13 +576,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000000
 	}
-	if z.Collect == false {
+	if z.ReserveKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000000
 	}
-	if z.Expire == false {
+	if z.Collect == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x200000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1369,11 +1373,48 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
 		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
+			// string "rk"
+			o = append(o, 0xa2, 0x72, 0x6b)
+			if z.ReserveKey == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// check for omitted fields
+				zb0017Len := uint32(3)
+				var zb0017Mask uint8 /* 3 bits */
+				_ = zb0017Mask
+				if z.ReserveKey.IsRelease == false {
+					zb0017Len--
+					zb0017Mask |= 0x4
+				}
+				// variable map header, size zb0017Len
+				o = append(o, 0x80|uint8(zb0017Len))
+
+				// skip if no fields are to be emitted
+				if zb0017Len != 0 {
+					// string "i"
+					o = append(o, 0xa1, 0x69)
+					o, err = z.ReserveKey.Idempotency.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "ReserveKey", "Idempotency")
+						return
+					}
+					// string "n"
+					o = append(o, 0xa1, 0x6e)
+					o = msgp.AppendBytes(o, z.ReserveKey.Nonce)
+					if (zb0017Mask & 0x4) == 0 { // if not omitted
+						// string "r"
+						o = append(o, 0xa1, 0x72)
+						o = msgp.AppendBool(o, z.ReserveKey.IsRelease)
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -2706,6 +2747,58 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PutIdempotencyRecord")
 				return
 			}
+		case "rk":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ReserveKey = nil
+			} else {
+				if z.ReserveKey == nil {
+					z.ReserveKey = new(KeyReservation)
+				}
+				var zb0030 uint32
+				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReserveKey")
+					return
+				}
+				for zb0030 > 0 {
+					zb0030--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ReserveKey")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "i":
+						bts, err = z.ReserveKey.Idempotency.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ReserveKey", "Idempotency")
+							return
+						}
+					case "n":
+						z.ReserveKey.Nonce, bts, err = msgp.ReadBytesBytes(bts, z.ReserveKey.Nonce)
+						if err != nil {
+							err = msgp.WrapError(err, "ReserveKey", "Nonce")
+							return
+						}
+					case "r":
+						z.ReserveKey.IsRelease, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ReserveKey", "IsRelease")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ReserveKey")
+							return
+						}
+					}
+				}
+			}
 		case "cl":
 			z.Collect, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2968,7 +3061,13 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 2 + z.AddClonedTips.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.AddClonedTips.Hashes)
 	}
-	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3 + msgp.BoolSize + 3 + msgp.BoolSize
+	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3
+	if z.ReserveKey == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + z.ReserveKey.Idempotency.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.ReserveKey.Nonce) + 2 + msgp.BoolSize
+	}
+	s += 3 + msgp.BoolSize + 3 + msgp.BoolSize
 	return
 }
 
@@ -4049,6 +4148,95 @@ func (z *HousekeepingTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HousekeepingTask) Msgsize() (s int) {
 	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Int64Size + 2 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyReservation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.IsRelease == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "i"
+		o = append(o, 0xa1, 0x69)
+		o, err = z.Idempotency.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Idempotency")
+			return
+		}
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o = msgp.AppendBytes(o, z.Nonce)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendBool(o, z.IsRelease)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyReservation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "i":
+			bts, err = z.Idempotency.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Idempotency")
+				return
+			}
+		case "n":
+			z.Nonce, bts, err = msgp.ReadBytesBytes(bts, z.Nonce)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonce")
+				return
+			}
+		case "r":
+			z.IsRelease, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRelease")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyReservation) Msgsize() (s int) {
+	s = 1 + 2 + z.Idempotency.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Nonce) + 2 + msgp.BoolSize
 	return
 }
 

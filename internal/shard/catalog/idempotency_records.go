@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"time"
 
 	"gitfleet/internal/model"
@@ -23,6 +24,36 @@ func (c *Catalog) putIdempotencyRecord(idempotency *model.Idempotency, data []by
 		c.scheduleExpiry(now+idempotencyRecordRetention.Milliseconds(), key)
 		c.updateIdempotencyUsage(row, 1)
 	}
+}
+
+// reserveKey releases a key only for the one copy of a request that has reserved it, because any other may succeed.
+func (c *Catalog) reserveKey(reservation *KeyReservation, now int64) error {
+	idempotency := &reservation.Idempotency
+	nonce, err := c.GetIdempotencyRecord(idempotency)
+	if err != nil {
+		return err
+	}
+	key := idempotencyRecordTable + string(idempotency.Key[:])
+	row, isOwn := getRow[idempotencyRecordRow](&c.overlay, key), bytes.Equal(nonce, reservation.Nonce)
+	switch {
+	case reservation.IsRelease:
+		if isOwn && row.ReservedUntil != 0 {
+			c.cancelExpiry(row.ReservedUntil, key) // Otherwise it would remove a later record early.
+			c.removeIdempotencyRecord(key)
+		}
+	case row == nil:
+		c.putIdempotencyRecord(idempotency, reservation.Nonce, now)
+		c.setReservedUntil(key, now+idempotencyRecordRetention.Milliseconds())
+	case !isOwn && row.ReservedUntil != 0:
+		c.setReservedUntil(key, 0)
+	}
+	return nil
+}
+
+func (c *Catalog) setReservedUntil(key string, expiresAt int64) {
+	row := *getRow[idempotencyRecordRow](&c.overlay, key)
+	row.ReservedUntil = expiresAt
+	c.putRow(key, &row)
 }
 
 func (c *Catalog) removeIdempotencyRecord(key string) {

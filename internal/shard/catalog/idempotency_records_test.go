@@ -41,3 +41,43 @@ func TestGetIdempotencyUsage_equalsTheSizeOfTheRetainedRecords(t *testing.T) {
 	_, usage := findFirstRow[numberRow](&c.overlay, idempotencyUsageTable, "")
 	require.Nil(t, usage)
 }
+
+func TestReserveKey_bindsAKeyWhileACopyOfItsRequestMaySucceed(t *testing.T) {
+	const copyCount, keyCount = 3, 300
+	random, token := rand.New(rand.NewPCG(1, 2)), model.TokenID{1}
+	c := New(MemoryStore{}, 0, nullObserver{})
+	for keyIndex := range keyCount {
+		key := model.Idempotency{Key: [16]byte{byte(keyIndex), byte(keyIndex >> 8)}, ChargedToken: token}
+		other := key
+		other.Fingerprint[0] = 1
+		var hasReserved, isRefused [copyCount]bool
+		for range 6 { // A reservation or a release can be repeated, and arrive late.
+			index := random.IntN(copyCount)
+			isRelease := hasReserved[index] && random.IntN(2) == 0
+			hasReserved[index], isRefused[index] = true, isRefused[index] || isRelease
+			reservation := &KeyReservation{Idempotency: key, Nonce: []byte{byte(index)}, IsRelease: isRelease}
+			require.NoError(t, applyNext(t, c, Command{Version: model.ClusterVersion6, Time: 1, ReserveKey: reservation}).Err)
+			if random.IntN(5) == 0 {
+				c = reloadCatalog(c)
+			}
+			if hasReserved != isRefused {
+				_, err := c.GetIdempotencyRecord(&other)
+				require.Error(t, err)
+			}
+		}
+	}
+	for c.GetNextExpiry() != 0 {
+		applyNext(t, c, Command{Version: model.ClusterVersion6, Time: math.MaxInt64, Expire: true})
+	}
+	require.Zero(t, c.GetIdempotencyUsage(token))
+}
+
+func TestReserveKey_leavesNoExpiryAfterARelease(t *testing.T) {
+	c, key := New(MemoryStore{}, 0, nullObserver{}), model.Idempotency{ChargedToken: model.TokenID{1}}
+	for index, isRelease := range []bool{false, false, true, true} {
+		reservation := &KeyReservation{Idempotency: key, Nonce: []byte{1}, IsRelease: isRelease}
+		require.NoError(t, applyNext(t, c, Command{Version: model.ClusterVersion6, Time: int64(index), ReserveKey: reservation}).Err)
+		require.Equal(t, isRelease, c.GetNextExpiry() == 0)
+		require.Equal(t, isRelease, c.GetIdempotencyUsage(key.ChargedToken) == 0)
+	}
+}

@@ -79,6 +79,8 @@ type idempotencyRecordRow struct {
 	Data         []byte        `msg:"d"`
 	ChargedToken model.TokenID `msg:"t,omitzero"`
 	ExpectedID   model.RepoID  `msg:"x,omitzero"`
+	// ReservedUntil is the expiry of a KeyReservation whose Nonce is Data. It is 0 once another copy has reserved the key too.
+	ReservedUntil int64 `msg:"r,omitempty"`
 }
 
 // Tombstone tells the open feeds of a finally deleted repository whether they lack an event.

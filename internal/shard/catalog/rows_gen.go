@@ -660,8 +660,8 @@ func (z *extentRow) Msgsize() (s int) {
 func (z *idempotencyRecordRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.ChargedToken.IsZero() {
 		zb0001Len--
@@ -670,6 +670,10 @@ func (z *idempotencyRecordRow) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ExpectedID.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.ReservedUntil == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -699,6 +703,11 @@ func (z *idempotencyRecordRow) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ExpectedID")
 				return
 			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendInt64(o, z.ReservedUntil)
 		}
 	}
 	return
@@ -746,6 +755,12 @@ func (z *idempotencyRecordRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ExpectedID")
 				return
 			}
+		case "r":
+			z.ReservedUntil, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReservedUntil")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -760,7 +775,7 @@ func (z *idempotencyRecordRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *idempotencyRecordRow) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + z.ChargedToken.Msgsize() + 2 + z.ExpectedID.Msgsize()
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + z.ChargedToken.Msgsize() + 2 + z.ExpectedID.Msgsize() + 2 + msgp.Int64Size
 	return
 }
 

@@ -63,6 +63,8 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	kernel.Handle(s.Feature, shardapi.CheckToken, Leader.checkToken)
 	kernel.Handle(s.Feature, shardapi.RecordPushGrants, Leader.recordPushGrants)
 	kernel.Handle(s.Feature, shardapi.IdempotencyRecord, Leader.ExchangeIdempotencyRecord)
+	kernel.Handle(s.Feature, shardapi.ReserveForkKey, Leader.reserveForkKey)
+	kernel.Handle(s.Feature, shardapi.ReleaseForkKey, Leader.releaseForkKey)
 	s.handleRevocations(host)
 	s.handleAuditReads(host)
 	s.handleListCalls(host)
