@@ -28,7 +28,7 @@ const (
 	MaxMaxForks            = 1_000_000_000
 )
 
-// DefaultMaxForks is the MaxForks of the write token that a fork returns.
+// DefaultMaxForks is the MaxForks of the write token that a fork returns, and of those of a repository with max_bytes.
 const DefaultMaxForks = 16
 
 // TokenRequest mints a token for exactly one of Repo and Namespace, or with AccessMonitor for neither.
@@ -44,7 +44,8 @@ type TokenRequest struct {
 	PushRepos []string `json:"push_repos,omitempty"`
 	// ReadNamespaces names further namespaces that a namespace token may read and, with AccessWrite, fork from.
 	ReadNamespaces []string `json:"read_namespaces,omitempty"`
-	// MaxForks limits the forks of a repository write token and of the tokens derived from it, in all. Nil means no limit.
+	// MaxForks limits the forks of a repository write token and of the tokens derived from it, in all. With nil, it is
+	// DefaultMaxForks if the repository has max_bytes, and otherwise unlimited.
 	MaxForks *int64 `json:"max_forks,omitempty"`
 	// PushRefs has the only refs that the token may change. A final * matches any suffix. An empty list allows
 	// none, and nil those that the caller may change.

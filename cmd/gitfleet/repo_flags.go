@@ -23,7 +23,7 @@ func addTokenFlags(flags *pflag.FlagSet, access *string, readRepos, pushRepos, p
 	flags.StringVar(access, "access", *access, "what the token may do: read, push (also push and commit) or write (also fork and delete)")
 	flags.Var((*repositoryNames)(readRepos), "read-repo", "a further repository that the token may read, such as a submodule; can be repeated")
 	flags.Var((*repositoryNames)(pushRepos), "push-repo", "a further repository that the token may read and push to; can be repeated")
-	flags.Var(optionalCount{maxForks}, "max-forks", "how many forks a repository write token and those derived from it may create (default: 16 for that of a fork, otherwise unlimited)")
+	flags.Var(optionalCount{maxForks}, "max-forks", "how many forks a repository write token and those derived from it may create (default: 16 for that of a fork or of a repository with --max-bytes, otherwise unlimited)")
 	flags.Var((*refPatterns)(pushRefs), "push-ref", "a ref that the token may change, such as refs/heads/agent-7/*, or none; can be repeated (default: every ref)")
 	flags.StringVar(label, labelFlag, "", "names the token's holder in ref events and in the audit log")
 }

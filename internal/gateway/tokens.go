@@ -70,7 +70,7 @@ func (s *Server) commitClaims(c *call, claims auth.Claims, options tokenOptions)
 	if c.isReplay = found; found || err != nil {
 		return earlier, err
 	}
-	if err := s.bindToRepository(c, &claims); err != nil {
+	if err := s.bindToRepository(c, &claims, &options); err != nil {
 		return claims, err
 	}
 	grantedIDs, err := s.resolveGrants(c, options)
@@ -150,7 +150,7 @@ func (s *Server) buildClaims(c *call, input *api.TokenRequest) (auth.Claims, err
 }
 
 // bindToRepository completes the claims of a repository token.
-func (s *Server) bindToRepository(c *call, claims *auth.Claims) error {
+func (s *Server) bindToRepository(c *call, claims *auth.Claims, options *tokenOptions) error {
 	if claims.Scope != auth.RepositoryScope {
 		return nil
 	}
@@ -163,6 +163,9 @@ func (s *Server) bindToRepository(c *call, claims *auth.Claims) error {
 	claims.Repo = record.State.ID
 	claims.ID = model.NewTokenID(record.State.ID.Shard())
 	claims.Family = c.Claims.DeriveFamily()
+	if options.maxForks == nil && record.MaxBytes > 0 { // Each fork has that quota again.
+		options.maxForks = new(int64(api.DefaultMaxForks))
+	}
 	return nil
 }
 

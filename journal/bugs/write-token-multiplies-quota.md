@@ -8,5 +8,10 @@
   But a harness that forks a baseline with the baseline's token sends the same requests. Only 21 of its 200 agents could push 100 kB, instead of all. The attempt also limited no names, and was dropped.
 - **Rejected by reasoning:** A limit on the number of forks must allow 10,000 a minute, and the token of each fork can fork again. A quota that all these forks share
   refuses the same harness, and puts one shard on the path of all their pushes.
-- **Open.** Only the token's access tells a harness from an agent, and a `push` token cannot fork.
-- **Test:** `TestRepositoryToken_storesNoMoreThanItsQuota`, an expected failure.
+- **Fix:** [`max_forks`](../design/max-forks.md) later gave a fork's token 16 forks by default. That default now also applies to every `write` token that is created or minted for a repository with its own `max_bytes`.
+- **Invariant:** Unless its issuer chose `max_forks`, a token that was issued under `max_bytes` stores at most 17 times that quota.
+- **Rejected:** Applying the default when a token forks, which would cover existing tokens. The fork's token would not inherit that limit, and could request any `max_forks`.
+  A default for repositories without `max_bytes` was rejected too: it would stop every harness that forks a baseline with the baseline's token, as the manual allows.
+- **Cost:** A harness that does so with `max_bytes` on the baseline gets 403 for its 17th fork until it passes `max_forks`. It then pays one more log entry for each fork, which a namespace token avoids.
+- **What remains:** A token that was issued before its repository had `max_bytes`, or before this change, has no limit.
+- **Tests:** `TestMaxForks_limitsEveryWriteTokenOfARepositoryWithMaxBytesByDefault`, and `TestKnownIssue_tokenThatPrecedesAQuotaMultipliesIt` for the remainder.

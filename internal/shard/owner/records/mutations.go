@@ -43,7 +43,7 @@ func (l Leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	if request.Idempotency != nil {
 		repository.TokenKeyID = request.TokenKeyID
 	}
-	repository.State.Adoptions, repository.HasDefaultMaxForks = request.Adoptions, request.Parent != nil
+	repository.State.Adoptions, repository.HasDefaultMaxForks = request.Adoptions, request.Parent != nil || request.MaxBytes > 0
 	if request.Limits != nil {
 		l.service.limitFork(repository, request.Limits)
 	}
