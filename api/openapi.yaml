@@ -714,7 +714,7 @@ components:
     ReadRepos: { type: array, maxItems: 32, items: { type: string }, description: "Further repositories that the token may read. A namespace write token may also fork them." }
     PushRepos: { type: array, maxItems: 32, items: { type: string }, description: "Further repositories that the token may read and push to, such as submodules. Requires push or write access." }
     ReadNamespaces: { type: array, maxItems: 32, items: { type: string }, description: "Further namespaces that a namespace token may read. With write access it may also fork their repositories into its own." }
-    MaxForks: { type: integer, format: int64, description: "How many forks a repository write token and the tokens derived from it may create in all. By default 16 for the token of a fork, and otherwise unlimited." }
+    MaxForks: { type: integer, format: int64, description: "How many forks a repository write token and the tokens derived from it may create in all. By default 16 for the token of a fork or of a repository with max_bytes, and otherwise unlimited." }
     PushRefs: { type: array, maxItems: 32, items: { type: string }, description: "The only refs that the token may change, such as refs/heads/agent-7/*. A final * matches any suffix, and an empty list allows none. By default, those that the caller may change." }
     TokenLabel: { type: string, maxLength: 100, description: "Names the token's holder in ref events and in the audit log. At most 100 bytes of UTF-8." }
     ErrorResponse:

@@ -204,6 +204,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The tail at the user's peak, before and after the changes to waiting](measurements/tail-on-machines.md)
 - [Where the tail comes from on one machine](measurements/tail-on-one-machine.md)
 - [Results of long test runs](measurements/test-results.md)
+- [An independent check of six late commits of release 0.6](measurements/unchecked-commits-check.md)
 - [Three recorded hangs that do not reproduce](measurements/unexplained-stalls.md)
 - [What the upgrade tests cover](measurements/upgrade-test-coverage.md)
 - [An independent check of the fixes of workspaces, LFS and imports](measurements/workspace-and-lfs-check.md)
@@ -289,6 +290,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A node that was down kept a shard from adding another](bugs/down-node-delays-learner.md)
 - [A drained node received no repair, even as the only destination](bugs/drain-blocks-repair.md)
 - [The drain of a node that could not store extents did not end](bugs/drain-of-failing-extent-store.md)
+- [A dropped cursor beyond the last write got 400](bugs/dropped-cursor-beyond-last-write.md)
 - [Dropped nodes that have removed the survivor keep serving](bugs/dropped-nodes-with-own-placement-leader.md)
 - [Expired events ended the retention of a commit](bugs/dropped-targets.md)
 - [A second process with a copied name and address kept running](bugs/duplicate-name-and-address.md)
@@ -439,6 +441,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Concurrent pushes with a credential helper failed through the proxy](bugs/proxy-concurrent-helper-pushes.md)
 - [The proxy returned one blob under another's ETag](bugs/proxy-continues-another-blob.md)
 - [The proxy failed requests on a healthy cluster](bugs/proxy-failed-on-healthy-cluster.md)
+- [The proxy hid why a forwarded push was refused](bugs/proxy-hid-refusal.md)
 - [A push after a long pre-push hook got 504 from the proxy](bugs/proxy-long-pre-push-hook.md)
 - [A proxy that had missed a forced recovery acknowledged pushes on banned nodes](bugs/proxy-missed-recovery.md)
 - [Two concurrent forced removals made the proxy fail requests for good](bugs/proxy-pin-alternated.md)
@@ -621,6 +624,8 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Two deadlines ended by the later of two clocks](bugs/upper-bound-ends-deadlines.md)
 - [Git with `http.userAgent` resent a push through the shipped haproxy](bugs/user-agent-resends-push.md)
 - [A directory with 300,000 subdirectories could not be cloned](bugs/wide-directory.md)
+- [A workspace with `main/x` in place of `main` could not be forked](bugs/workspace-branch-beside-default-branch.md)
+- [A filter rule of only one clone changed a restored file](bugs/workspace-filter-rule-of-one-clone.md)
 - [Workspaces uploaded decrypted files, and failed after interruptions](bugs/workspace-filters-and-interruptions.md)
 - [A branched rollout omitted amended work if its parent was no fork](bugs/workspace-fork-after-amend.md)
 - [A branched rollout exposed the solution, and a workspace's patch was wrong](bugs/workspace-fork-and-patch.md)

@@ -308,7 +308,7 @@ class Token(Model):
     """
     max_forks: int | None = Field(default=None)
     """How many forks a repository write token and the tokens derived from it may create in all. By default
-    16 for the token of a fork, and otherwise unlimited.
+    16 for the token of a fork or of a repository with max_bytes, and otherwise unlimited.
     """
     label: str | None = Field(default=None)
     """Names the token's holder in ref events and in the audit log. At most 100 bytes of UTF-8."""

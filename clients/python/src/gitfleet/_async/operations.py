@@ -64,7 +64,7 @@ class AsyncOperations:
         any suffix, and an empty list allows none. By default, those that the caller may change.
 
         max_forks: How many forks a repository write token and the tokens derived from it may create in all.
-        By default 16 for the token of a fork, and otherwise unlimited.
+        By default 16 for the token of a fork or of a repository with max_bytes, and otherwise unlimited.
 
         token_label: Names the token's holder in ref events and in the audit log. At most 100 bytes of
         UTF-8.
@@ -385,7 +385,7 @@ class AsyncOperations:
         any suffix, and an empty list allows none. By default, those that the caller may change.
 
         max_forks: How many forks a repository write token and the tokens derived from it may create in all.
-        By default 16 for the token of a fork, and otherwise unlimited.
+        By default 16 for the token of a fork or of a repository with max_bytes, and otherwise unlimited.
 
         token_label: Names the token's holder in ref events and in the audit log. At most 100 bytes of
         UTF-8.
@@ -1117,7 +1117,7 @@ class AsyncOperations:
         any suffix, and an empty list allows none. By default, those that the caller may change.
 
         max_forks: How many forks a repository write token and the tokens derived from it may create in all.
-        By default 16 for the token of a fork, and otherwise unlimited.
+        By default 16 for the token of a fork or of a repository with max_bytes, and otherwise unlimited.
 
         label: Names the token's holder in ref events and in the audit log. At most 100 bytes of UTF-8.
 
