@@ -77,6 +77,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Namespaces of millions of repositories](design/large-namespaces.md)
 - [Large pushes beside small ones](design/large-push-pacing.md)
 - [Distributing the layers of a moving parent](design/layer-distribution.md)
+- [How a gateway learns of a new leader](design/leader-changes.md)
 - [One check of the LFS pointers that a write adds](design/lfs-pointer-check.md)
 - [Git LFS objects as pack entries](design/lfs.md)
 - [A fair limiter for busy repositories](design/limiter-fairness.md)

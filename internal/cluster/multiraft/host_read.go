@@ -67,3 +67,8 @@ func (g *Group) IsConfirmedBy(termReport model.TermReport) bool {
 
 // GetTermVersion is core.Node.GetTermVersion.
 func (h *Host) GetTermVersion() uint64 { return h.node.GetTermVersion() }
+
+// ListLeaderChanges is core.Node.ListLeaderChanges, so it covers all groups of the host.
+func (g *Group) ListLeaderChanges(cursor uint64) *model.LeaderChanges {
+	return g.host.node.ListLeaderChanges(cursor)
+}

@@ -113,10 +113,10 @@ func TestFetch_discardsTheResponseOfADeposedLeader(t *testing.T) {
 	leader, follower := cluster.StartNetwork(t, 1), cluster.StartNetwork(t, 2)
 	answerWith(follower.Mux(), shardapi.GetTermReport, &model.TermReport{Node: 2, Term: 6}, "")
 	shardapi.Fetch.Handle(leader.Mux(), func(_ context.Context, call *shardapi.FetchCall) (*actorapi.FetchResponse, error) {
-		if !call.ChecksCondition {
+		if !call.Options.ChecksCondition {
 			return nil, status.Errorf(status.Conflict, "no quorum")
 		}
-		return &actorapi.FetchResponse{Condition: model.ReadCondition{Term: 5, Followers: [2]model.NodeID{2}}}, nil
+		return &actorapi.FetchResponse{Metadata: model.ReadMetadata{Condition: model.ReadCondition{Term: 5, Followers: [2]model.NodeID{2}}}}, nil
 	})
 	router := New(leader, cluster)
 	requireConnections(t, router, 2)

@@ -37,25 +37,25 @@ func (r *Router) callAdvertise(ctx context.Context, call shardapi.AdvertiseCall)
 	if call.ProtocolVersion != 0 {
 		return Call(ctx, r, shardapi.Advertise, &call) // The owner confirms its term only to refuse.
 	}
-	return readWithTermReport(ctx, r, &call.Target, func(leader transport.Endpoint, checksCondition bool) (*shardapi.AdvertiseResponse, model.ReadCondition, error) {
-		call.ChecksCondition = checksCondition
+	return readWithTermReport(ctx, r, &call.Target, func(leader transport.Endpoint, options shardapi.ReadOptions) (*shardapi.AdvertiseResponse, model.ReadMetadata, error) {
+		call.Options = options
 		response, err := shardapi.Advertise.Call(ctx, leader, &call)
 		if err != nil {
-			return nil, model.ReadCondition{}, err
+			return nil, model.ReadMetadata{}, err
 		}
-		return response, response.Condition, nil
+		return response, response.Metadata, nil
 	})
 }
 
 // Fetch implements shardapi.Backend.
 func (r *Router) Fetch(ctx context.Context, call shardapi.FetchCall) (*actorapi.FetchResponse, error) {
-	return readWithTermReport(ctx, r, &call.Target, func(leader transport.Endpoint, checksCondition bool) (*actorapi.FetchResponse, model.ReadCondition, error) {
-		call.ChecksCondition = checksCondition
+	return readWithTermReport(ctx, r, &call.Target, func(leader transport.Endpoint, options shardapi.ReadOptions) (*actorapi.FetchResponse, model.ReadMetadata, error) {
+		call.Options = options
 		response, err := shardapi.Fetch.Call(ctx, leader, &call)
 		if err != nil {
-			return nil, model.ReadCondition{}, err
+			return nil, model.ReadMetadata{}, err
 		}
-		return response, response.Condition, nil
+		return response, response.Metadata, nil
 	})
 }
 

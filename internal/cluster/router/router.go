@@ -50,7 +50,7 @@ type Router struct {
 	network   *transport.Network
 	directory model.Directory
 	routes    model.ShardTable[route]
-	latencies sync.Map // model.NodeID -> *nodeLatency
+	peers     sync.Map // model.NodeID -> *peerState
 	// reportDelay is how long a read waits for the first term report, after the response of the leader.
 	reportDelay hedge.Delay
 	// reportTimeout is termReportTimeout outside tests.
@@ -64,8 +64,8 @@ type Router struct {
 // route is what this node last learned about a shard.
 type route struct {
 	leader atomic.Uint64
-	// answeredAt is the start of the last call that leader answered, in Unix nanoseconds.
-	answeredAt atomic.Int64
+	// leaderTerm is the term of the last model.LeaderChange that has set leader.
+	leaderTerm atomic.Uint64
 	base       baseIndex
 }
 
@@ -120,14 +120,12 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 	}
 	shard := findShard(shardCount)
 	route := r.getRoute(shard)
-	presumed := r.getPresumedLeader(shard, route)
-	node := r.selectFirstNode(shard, route, presumed)
+	node := r.getPresumedLeader(shard, route)
 	var firstFailure time.Time
-	var redirectDuration time.Duration
 	var cause error
 	longTryCount, backoff := 0, wait.Backoff{Initial: initialRetryDelay}
 	for retryCount := 0; ; retryCount++ {
-		start := time.Now()
+		start, known := time.Now(), route.leader.Load()
 		err := try(shard, node)
 		duration := time.Since(start)
 		if duration >= timeline.MinDuration {
@@ -135,15 +133,8 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 		}
 		failure := getRetryableFailure(err)
 		if failure == nil {
-			route.leader.Store(uint64(node))
-			route.answeredAt.Store(start.UnixNano())
-			if node != presumed && isMuchLonger(redirectDuration, duration) {
-				r.getLatency(presumed).recordSlowRedirect(start)
-			}
+			route.leader.CompareAndSwap(known, uint64(node)) // A change that has arrived during the call may be later.
 			return err
-		}
-		if retryCount == 0 && node == presumed && failure.Code == status.NotLeader {
-			redirectDuration = duration
 		}
 		if retryCount == 0 {
 			firstFailure = time.Now()

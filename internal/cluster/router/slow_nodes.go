@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"gitfleet/internal/model"
@@ -19,46 +20,44 @@ const (
 	// reportWaitGain is the weight of one sample. The average halves in reportWaitHalfLife, so an avoided follower is tried again.
 	reportWaitGain     = 0.25
 	reportWaitHalfLife = 2 * time.Second
-	// A slow redirect counts for maxRedirectAge. Another within minRedirectInterval is part of the same transfers.
-	maxRedirectAge      = time.Minute
-	minRedirectInterval = time.Second
 )
 
-// nodeLatency is what this node has lately seen of another.
-type nodeLatency struct {
+// peerState is what this node has lately seen of another.
+type peerState struct {
+	// leaderCursor is the cursor of the last leader changes from the node, or 0.
+	leaderCursor atomic.Uint64
+
 	mutex sync.Mutex
 	// reportWait was, at sampledAt, the average time for which a read waited for the node's term report after the leader's response.
 	reportWait time.Duration
 	sampledAt  time.Time
-	// slowRedirectAt is when the node took long to answer that it no longer leads a shard.
-	slowRedirectAt time.Time
 }
 
 func isMuchLonger(duration, other time.Duration) bool { return duration > slowFactor*other+slowMargin }
 
-func (r *Router) getLatency(node model.NodeID) *nodeLatency {
-	value, found := r.latencies.Load(node)
+func (r *Router) getPeer(node model.NodeID) *peerState {
+	value, found := r.peers.Load(node)
 	if !found {
-		value, _ = r.latencies.LoadOrStore(node, new(nodeLatency))
+		value, _ = r.peers.LoadOrStore(node, new(peerState))
 	}
-	return value.(*nodeLatency)
+	return value.(*peerState)
 }
 
-func (l *nodeLatency) getReportWait(now time.Time) time.Duration {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.decayReportWait(now)
+func (p *peerState) getReportWait(now time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.decayReportWait(now)
 }
 
-func (l *nodeLatency) decayReportWait(now time.Time) time.Duration {
-	return time.Duration(float64(l.reportWait) * math.Exp2(-float64(now.Sub(l.sampledAt))/float64(reportWaitHalfLife)))
+func (p *peerState) decayReportWait(now time.Time) time.Duration {
+	return time.Duration(float64(p.reportWait) * math.Exp2(-float64(now.Sub(p.sampledAt))/float64(reportWaitHalfLife)))
 }
 
-func (l *nodeLatency) recordReportWait(sample time.Duration, now time.Time) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	average := l.decayReportWait(now)
-	l.reportWait, l.sampledAt = average+time.Duration(reportWaitGain*float64(sample-average)), now
+func (p *peerState) recordReportWait(sample time.Duration, now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	average := p.decayReportWait(now)
+	p.reportWait, p.sampledAt = average+time.Duration(reportWaitGain*float64(sample-average)), now
 }
 
 // selectReporters returns up to two live followers of shard, and zeros for the rest. This node is first if it is
@@ -78,35 +77,11 @@ func (r *Router) selectReporters(shard model.ShardID, leader model.NodeID, now t
 		}
 	}
 	if reporters[1] != 0 {
-		if firstWait := r.getLatency(reporters[0]).getReportWait(now); isMuchLonger(firstWait, 0) && isMuchLonger(firstWait, r.getLatency(reporters[1]).getReportWait(now)) {
+		if firstWait := r.getPeer(reporters[0]).getReportWait(now); isMuchLonger(firstWait, 0) && isMuchLonger(firstWait, r.getPeer(reporters[1]).getReportWait(now)) {
 			reporters[0], reporters[1] = reporters[1], reporters[0]
 		}
 	}
 	return reporters
-}
-
-func (l *nodeLatency) recordSlowRedirect(now time.Time) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if now.Sub(l.slowRedirectAt) > minRedirectInterval {
-		l.slowRedirectAt = now
-	}
-}
-
-// selectFirstNode returns presumed, unless that has been slow to redirect a request since it last answered for
-// this shard. A slow node gives up many shards at once, and another replica names the leader sooner.
-func (r *Router) selectFirstNode(shard model.ShardID, route *route, presumed model.NodeID) model.NodeID {
-	latency := r.getLatency(presumed)
-	latency.mutex.Lock()
-	redirectedAt := latency.slowRedirectAt
-	latency.mutex.Unlock()
-	if redirectedAt.IsZero() || redirectedAt.UnixNano() < route.answeredAt.Load() || time.Since(redirectedAt) > maxRedirectAge {
-		return presumed
-	}
-	if other := r.getNextReplica(shard, presumed); r.isLive(other) {
-		return other
-	}
-	return presumed
 }
 
 func (r *Router) isLive(node model.NodeID) bool {

@@ -21,7 +21,7 @@ import (
 const (
 	// After termReportTimeout without a report from either follower, the router repeats the read, and the leader confirms it.
 	termReportTimeout = 250 * time.Millisecond
-	// uselessReportWait is the wait that is recorded for a follower whose report does not count.
+	// uselessReportWait is the wait that is recorded for a first follower that has not confirmed the read.
 	uselessReportWait = 25 * time.Millisecond
 )
 
@@ -30,8 +30,8 @@ var secondReportCounter = promauto.NewCounter(prometheus.CounterOpts{
 	Help: "Reads for which the second follower was asked for its term, because the first was late or could not confirm the read.",
 })
 
-// conditionalRead calls leader. Unless checksCondition is set, the condition of the response is zero.
-type conditionalRead[R any] func(leader transport.Endpoint, checksCondition bool) (*R, model.ReadCondition, error)
+// conditionalRead calls leader with options, and returns the response and its metadata.
+type conditionalRead[R any] func(leader transport.Endpoint, options shardapi.ReadOptions) (*R, model.ReadMetadata, error)
 
 // readWithTermReport returns the result of a call of read whose condition is zero or was met.
 func readWithTermReport[R any](ctx context.Context, r *Router, target *shardapi.Target, read conditionalRead[R]) (response *R, err error) {
@@ -42,7 +42,10 @@ func readWithTermReport[R any](ctx context.Context, r *Router, target *shardapi.
 	err = r.tryLeader(ctx, target.FindShard, func(id model.ShardID, leader model.NodeID) (err error) {
 		shard = id
 		reporter, pending = r.requestFirstReport(shard, leader)
-		response, condition, err = read(r.network.Peer(leader), !pending.IsZero())
+		var metadata model.ReadMetadata
+		response, metadata, err = read(r.network.Peer(leader), shardapi.ReadOptions{ChecksCondition: !pending.IsZero(), LeaderCursor: r.getLeaderCursor(leader)})
+		condition = metadata.Condition
+		r.applyLeaderChanges(leader, metadata.Leaders)
 		return err
 	})
 	if err != nil || condition.Term == 0 || r.checkCondition(ctx, shard, condition, reporter, pending) {
@@ -50,7 +53,7 @@ func readWithTermReport[R any](ctx context.Context, r *Router, target *shardapi.
 	}
 	retryCounter.WithLabelValues("witness").Inc()
 	err = r.tryLeader(ctx, target.FindShard, func(_ model.ShardID, leader model.NodeID) (err error) {
-		response, _, err = read(r.network.Peer(leader), false)
+		response, _, err = read(r.network.Peer(leader), shardapi.ReadOptions{})
 		return err
 	})
 	return response, err
@@ -81,15 +84,19 @@ func (r *Router) checkCondition(ctx context.Context, shard model.ShardID, condit
 	start, minWait := time.Now(), uselessReportWait
 	defer func() {
 		timeline.RecordStage(ctx, "confirm", start)
-		r.getLatency(reporter).recordReportWait(max(time.Since(start), minWait), start)
+		r.getPeer(reporter).recordReportWait(max(time.Since(start), minWait), start)
 	}()
+	isConfirmedBy := func(report *model.TermReport) bool {
+		isMet := report != nil && condition.IsMetBy(*report)
+		if isMet && report.Node == reporter {
+			minWait = 0
+		}
+		return isMet
+	}
 	if condition.HasFollower(reporter) {
 		report, hasEnded := pending.Wait(r.reportDelay.Get())
 		r.reportDelay.RecordResponse(!hasEnded)
-		if !hasEnded || report != nil && report.Term != 0 {
-			minWait = 0
-		}
-		if report != nil && condition.IsMetBy(*report) {
+		if isConfirmedBy(report) {
 			return true
 		}
 	}
@@ -107,7 +114,7 @@ func (r *Router) checkCondition(ctx context.Context, shard model.ShardID, condit
 		if !hasEnded || report != nil && report.Term > condition.Term {
 			return false
 		}
-		if report != nil && condition.IsMetBy(*report) {
+		if isConfirmedBy(report) {
 			return true
 		}
 	}

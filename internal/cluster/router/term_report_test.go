@@ -68,10 +68,10 @@ func TestAdvertise_usesResponseOnlyIfTermReportIsAsExpected(t *testing.T) {
 		return script
 	}
 	shardapi.Advertise.Handle(cluster.StartNetwork(t, leaderNode).Mux(), func(_ context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
-		if !call.ChecksCondition {
+		if !call.Options.ChecksCondition {
 			return nil, status.Errorf(status.Conflict, "no quorum")
 		}
-		return &shardapi.AdvertiseResponse{Condition: getScript().condition}, nil
+		return &shardapi.AdvertiseResponse{Metadata: model.ReadMetadata{Condition: getScript().condition}}, nil
 	})
 	for _, node := range followers {
 		shardapi.GetTermReport.Handle(cluster.StartNetwork(t, node).Mux(), func(context.Context, *shardapi.TermReportCall) (*model.TermReport, error) {

@@ -25,13 +25,14 @@ func TestOwner_statesTheConditionOfAnUnconfirmedRead(t *testing.T) {
 	n, follower := startTwoResigningReplicas(t)
 	target := n.createTarget("a/present")
 	for _, checksCondition := range []bool{false, true} {
+		options := shardapi.ReadOptions{ChecksCondition: checksCondition}
 		var expected model.ReadCondition
 		if checksCondition {
 			expected = model.ReadCondition{Term: n.waitForLeader(1).Term, Followers: [2]model.NodeID{follower.network.Self()}}
 		}
-		listRefs := &shardapi.FetchCall{Target: target, ProtocolV2: true, Body: []byte("0014command=ls-refs\n0000"), ChecksCondition: checksCondition}
-		require.Equal(t, expected, requireCall(n, shardapi.Fetch, listRefs).Condition)
-		require.Equal(t, expected, requireCall(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ChecksCondition: checksCondition}).Condition)
+		listRefs := &shardapi.FetchCall{Target: target, ProtocolV2: true, Body: []byte("0014command=ls-refs\n0000"), Options: options}
+		require.Equal(t, expected, requireCall(n, shardapi.Fetch, listRefs).Metadata.Condition)
+		require.Equal(t, expected, requireCall(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, Options: options}).Metadata.Condition)
 	}
 }
 
@@ -76,10 +77,10 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 			return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: absent, ProtocolVersion: 2})
 		},
 		"advertise absent under a condition": func() status.Code {
-			return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: absent, ChecksCondition: true})
+			return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: absent, Options: shardapi.ReadOptions{ChecksCondition: true}})
 		},
 		"fetch absent under a condition": func() status.Code {
-			return getCallCode(n, shardapi.Fetch, &shardapi.FetchCall{Target: absent, ChecksCondition: true})
+			return getCallCode(n, shardapi.Fetch, &shardapi.FetchCall{Target: absent, Options: shardapi.ReadOptions{ChecksCondition: true}})
 		},
 		"fetch":   func() status.Code { return getCallCode(n, shardapi.Fetch, fetch) },
 		"ls-refs": func() status.Code { return getCallCode(n, shardapi.Fetch, listRefs) },

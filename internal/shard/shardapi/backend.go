@@ -34,7 +34,7 @@ type Backend interface {
 	// Advertise lists the refs, unless protocolVersion is 2. With pushClient, which is nil for a fetch, it refuses a
 	// read-only repository and a full disk.
 	Advertise(ctx context.Context, target Target, pushClient *PushClient, protocolVersion int) (*Advertisement, error)
-	// Fetch answers a git-upload-pack request. It sets call.ChecksCondition itself.
+	// Fetch answers a git-upload-pack request. It sets call.Options itself.
 	Fetch(ctx context.Context, call FetchCall) (*actorapi.FetchResponse, error)
 	// WaitForTurn follows a read that has failed with ErrQueued.
 	WaitForTurn(ctx context.Context, call TurnCall)

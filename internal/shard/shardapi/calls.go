@@ -72,9 +72,21 @@ type AdvertiseCall struct {
 	Client  PushClient `msg:"pc,omitempty"`
 	// ProtocolVersion is 0 for protocol v0. Release 679e562 reads its key as a limit on the number of
 	// refs, and sends 64 for protocol v2.
-	ProtocolVersion int `msg:"RefLimit"`
-	// ChecksCondition is set if the caller checks the Condition of the response.
-	ChecksCondition bool `msg:"cc,omitempty"`
+	ProtocolVersion int         `msg:"RefLimit"`
+	Options         ReadOptions `msg:"ro"`
+}
+
+// InitialLeaderCursor is the ReadOptions.LeaderCursor of a gateway's first call to a node.
+const InitialLeaderCursor = 1
+
+// ReadOptions selects the model.ReadMetadata of a response. The zero value selects none.
+//
+//msgp:tuple ReadOptions
+type ReadOptions struct {
+	// ChecksCondition allows a response that is current only if its condition is met.
+	ChecksCondition bool
+	// LeaderCursor is the last cursor that the called node has returned to this gateway.
+	LeaderCursor uint64
 }
 
 // TermReportCall names the shard of GetTermReport.
@@ -89,10 +101,9 @@ type AdvertiseResponse struct {
 	Advertisement Advertisement
 	Index         uint64
 	// Family and IsElastic describe the repository to the gateway's limiter. An owner of release 679e562 omits them.
-	Family    uint64 `msg:"F"`
-	IsElastic bool   `msg:"E"`
-	// Condition is zero unless the call has ChecksCondition.
-	Condition model.ReadCondition `msg:"rc"`
+	Family    uint64             `msg:"F"`
+	IsElastic bool               `msg:"E"`
+	Metadata  model.ReadMetadata `msg:"rm"`
 }
 
 // FetchCall holds the arguments of Backend.Fetch.
@@ -107,8 +118,7 @@ type FetchCall struct {
 	// OmitsPack and ResumedVersion are those of actorapi.FetchRequest.
 	OmitsPack      bool                   `msg:",omitempty"`
 	ResumedVersion *actorapi.FetchVersion `msg:"rv,omitempty"`
-	// ChecksCondition is set if the caller checks the Condition of the response.
-	ChecksCondition bool `msg:"cc,omitempty"`
+	Options        ReadOptions            `msg:"ro"`
 }
 
 // ContentCall holds the arguments of Backend.RequestContent.

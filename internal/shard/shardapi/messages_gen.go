@@ -30,10 +30,6 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.ChecksCondition == false {
-		zb0001Len--
-		zb0001Mask |= 0x40
-	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
 
@@ -110,11 +106,12 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "RefLimit"
 		o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 		o = msgp.AppendInt(o, z.ProtocolVersion)
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "cc"
-			o = append(o, 0xa2, 0x63, 0x63)
-			o = msgp.AppendBool(o, z.ChecksCondition)
-		}
+		// string "ro"
+		o = append(o, 0xa2, 0x72, 0x6f)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBool(o, z.Options.ChecksCondition)
+		o = msgp.AppendUint64(o, z.Options.LeaderCursor)
 	}
 	return
 }
@@ -221,10 +218,25 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ProtocolVersion")
 				return
 			}
-		case "cc":
-			z.ChecksCondition, bts, err = msgp.ReadBoolBytes(bts)
+		case "ro":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ChecksCondition")
+				err = msgp.WrapError(err, "Options")
+				return
+			}
+			if zb0004 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+				return
+			}
+			z.Options.ChecksCondition, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Options", "ChecksCondition")
+				return
+			}
+			z.Options.LeaderCursor, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Options", "LeaderCursor")
 				return
 			}
 		default:
@@ -245,7 +257,7 @@ func (z *AdvertiseCall) Msgsize() (s int) {
 	for za0001 := range z.KnownRuns {
 		s += z.KnownRuns[za0001].Msgsize()
 	}
-	s += 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 3 + 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 9 + msgp.IntSize + 3 + msgp.BoolSize
+	s += 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 3 + 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 9 + msgp.IntSize + 3 + 1 + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -269,11 +281,11 @@ func (z *AdvertiseResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "E"
 	o = append(o, 0xa1, 0x45)
 	o = msgp.AppendBool(o, z.IsElastic)
-	// string "rc"
-	o = append(o, 0xa2, 0x72, 0x63)
-	o, err = z.Condition.MarshalMsg(o)
+	// string "rm"
+	o = append(o, 0xa2, 0x72, 0x6d)
+	o, err = z.Metadata.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Condition")
+		err = msgp.WrapError(err, "Metadata")
 		return
 	}
 	return
@@ -321,10 +333,10 @@ func (z *AdvertiseResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsElastic")
 				return
 			}
-		case "rc":
-			bts, err = z.Condition.UnmarshalMsg(bts)
+		case "rm":
+			bts, err = z.Metadata.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Condition")
+				err = msgp.WrapError(err, "Metadata")
 				return
 			}
 		default:
@@ -341,7 +353,7 @@ func (z *AdvertiseResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdvertiseResponse) Msgsize() (s int) {
-	s = 1 + 14 + z.Advertisement.Msgsize() + 6 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 3 + z.Condition.Msgsize()
+	s = 1 + 14 + z.Advertisement.Msgsize() + 6 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 3 + z.Metadata.Msgsize()
 	return
 }
 
@@ -2918,10 +2930,6 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.ChecksCondition == false {
-		zb0001Len--
-		zb0001Mask |= 0x80
-	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
 
@@ -2968,11 +2976,12 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "cc"
-			o = append(o, 0xa2, 0x63, 0x63)
-			o = msgp.AppendBool(o, z.ChecksCondition)
-		}
+		// string "ro"
+		o = append(o, 0xa2, 0x72, 0x6f)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBool(o, z.Options.ChecksCondition)
+		o = msgp.AppendUint64(o, z.Options.LeaderCursor)
 	}
 	return
 }
@@ -3048,10 +3057,25 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "cc":
-			z.ChecksCondition, bts, err = msgp.ReadBoolBytes(bts)
+		case "ro":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ChecksCondition")
+				err = msgp.WrapError(err, "Options")
+				return
+			}
+			if zb0002 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+				return
+			}
+			z.Options.ChecksCondition, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Options", "ChecksCondition")
+				return
+			}
+			z.Options.LeaderCursor, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Options", "LeaderCursor")
 				return
 			}
 		default:
@@ -3074,7 +3098,7 @@ func (z *FetchCall) Msgsize() (s int) {
 	} else {
 		s += z.ResumedVersion.Msgsize()
 	}
-	s += 3 + msgp.BoolSize
+	s += 3 + 1 + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -5292,6 +5316,48 @@ func (z *ReadAuditCall) Msgsize() (s int) {
 		s += z.Shards[za0001].Msgsize()
 	}
 	s += 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 6 + z.After.Msgsize() + 6 + msgp.IntSize + 6 + z.Until.Msgsize() + 12 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ReadOptions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.ChecksCondition)
+	o = msgp.AppendUint64(o, z.LeaderCursor)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadOptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.ChecksCondition, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ChecksCondition")
+		return
+	}
+	z.LeaderCursor, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaderCursor")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ReadOptions) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -79,8 +79,8 @@ type FetchResponse struct {
 	ClonedTips []object.ID `msg:",omitempty"`
 	// Version is set if Plan reads an extent.
 	Version *FetchVersion `msg:",omitempty"`
-	// Condition is set by the owner, for a call with ChecksCondition.
-	Condition model.ReadCondition `msg:"rc"`
+	// Metadata is set by the owner.
+	Metadata model.ReadMetadata `msg:"rm"`
 }
 
 // Mutation is one push or one finished compaction.

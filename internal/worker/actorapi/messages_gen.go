@@ -1505,11 +1505,11 @@ func (z *FetchResponse) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Version.LineageDigest)
 			}
 		}
-		// string "rc"
-		o = append(o, 0xa2, 0x72, 0x63)
-		o, err = z.Condition.MarshalMsg(o)
+		// string "rm"
+		o = append(o, 0xa2, 0x72, 0x6d)
+		o, err = z.Metadata.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Condition")
+			err = msgp.WrapError(err, "Metadata")
 			return
 		}
 	}
@@ -1634,10 +1634,10 @@ func (z *FetchResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "rc":
-			bts, err = z.Condition.UnmarshalMsg(bts)
+		case "rm":
+			bts, err = z.Metadata.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Condition")
+				err = msgp.WrapError(err, "Metadata")
 				return
 			}
 		default:
@@ -1670,7 +1670,7 @@ func (z *FetchResponse) Msgsize() (s int) {
 	} else {
 		s += 1 + 2 + z.Version.LayerID.Msgsize() + 2 + msgp.Uint64Size
 	}
-	s += 3 + z.Condition.Msgsize()
+	s += 3 + z.Metadata.Msgsize()
 	return
 }
 

@@ -123,6 +123,9 @@ func (r *Replica) setLeader(leader model.NodeID) {
 		r.endLeadership()
 	}
 	r.application.SetLeader(leader, r.getServingTerm())
+	if leader != 0 {
+		r.node.leaderLog.addChange(model.LeaderChange{Shard: r.shard, Leader: leader, Term: r.log.term})
+	}
 }
 
 // observeOwnVote gives the candidate that this replica supports, possibly itself, time to win.

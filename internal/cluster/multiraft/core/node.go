@@ -14,6 +14,7 @@ type Node struct {
 	random      *rand.Rand
 	bootID      uint64
 	termVersion atomic.Uint64
+	leaderLog   *leaderLog
 	output
 	// now counts ticks. It starts high enough that tick 0 is beyond every timeout.
 	now uint64
@@ -73,6 +74,7 @@ func NewNode(config Config) *Node {
 	}
 	n.bootID = n.random.Uint64() | 1
 	n.termVersion.Store(n.bootID)
+	n.leaderLog = newLeaderLog(n.bootID)
 	n.lastSyncTick, n.lastEntryTick = n.now, n.now
 	if config.Replay.hasRemovedReplica { // The erasure that ForgetReplica has requested did not finish.
 		n.RequestLogErasure()
