@@ -38,3 +38,22 @@ Later profiles of whole clusters were too noisy to show the gain, so it rests on
 
 The range starts after the ballast, which is the only address of the heap that the node needs to know. If the runtime ever
 placed its arenas apart, the call would fail or convert other memory, and would still change no content. It fails before Linux 6.1.
+
+## The conversion was the worst stall of a new node
+
+Four nodes on four vCPUs of a busy guest served 10,000 sessions at about 80% utilization. Each node logged the start and end of its collections
+and conversions, and the generator every operation. One call of `madvise` took a median of 1.2 s, and up to 2.6 s. 60% of that was the zeroing of
+pages that the guest had not touched before. It recurred in the first minutes, each time the heap's goal had grown.
+
+| Windows of 40 to 60 s after the set-up | Share of the time | Share of the slow operations |
+| --- | --: | --: |
+| One call for the whole heap, two runs | 18%, 14% | 45%, 68% |
+| **Steps of 1 ms, each followed by a pause of 15 times its duration**, one run | 39% | 29% |
+
+So the conversion no longer stands out. It takes about 35 s instead of 2, during which the node has only part of its gain. A step is a blocking call,
+so it has [a processor of its own](spare-processors.md). Pages that are already huge cost microseconds, and share one step.
+
+| Not built | Reason |
+| --- | --- |
+| A thread with `SCHED_IDLE` | It could be starved while it holds the lock of the address space, or while the runtime waits to stop it |
+| No conversion during a backlog | A saturated node would never get its 7% |
