@@ -14,8 +14,8 @@ const (
 	percentStep = 25
 	// A heap whose goal is at least minHugeHeapBytes gets the headroom for minCollectionInterval of allocation, up to
 	// maxHeadroomFactor times its live bytes and a goal of the heap's limit divided by maxGoalDivisor. See journal/design/heap-headroom.md.
-	minCollectionInterval = 10 * time.Second
-	maxHeadroomFactor     = 5
+	minCollectionInterval = 15 * time.Second
+	maxHeadroomFactor     = 7
 	maxGoalDivisor        = 3
 )
 

@@ -24,7 +24,7 @@ func TestHeapHeadroom_followsALastingAllocationRate(t *testing.T) {
 		expectedPercent int
 	}{
 		"slow allocation":   {heapCycle{100 * mebibyte, 5 * mebibyte}, maxDefaultHeapBytes, garbageCollectionPercent},
-		"fast allocation":   {heapCycle{100 * mebibyte, 40 * mebibyte}, maxDefaultHeapBytes, 400},
+		"fast allocation":   {heapCycle{100 * mebibyte, 40 * mebibyte}, maxDefaultHeapBytes, 600},
 		"faster allocation": {heapCycle{100 * mebibyte, 400 * mebibyte}, maxDefaultHeapBytes, 100 * maxHeadroomFactor},
 		"small heap":        {heapCycle{50 * mebibyte, 400 * mebibyte}, maxDefaultHeapBytes, garbageCollectionPercent},
 		"low limit":         {heapCycle{100 * mebibyte, 400 * mebibyte}, 1200 * mebibyte, 300},

@@ -32,3 +32,18 @@ These are single profiles of 30 s on four vCPUs of a busy guest, at saturation, 
 | Heap goal, MB | 360 | 605 |
 
 That is 1.5% of an operation. A busier node should gain more, which was not measured.
+
+## Starting before the runtime
+
+The governor started a collection at 90% of the headroom, so that it would have all threads. But the runtime's own trigger moves down to 70% when
+collections are slow, and a collection on one thread is slow, so one miss caused the next. In one run of 40 s, the runtime started 10 of 18 collections.
+In a test of checkpoints, such a collection marked for 1 to 3 s on one thread, with a p99 of up to 1.6 s, because `GOMAXPROCS` cannot change meanwhile.
+
+The governor now starts at 65%, which no trigger precedes. The headroom is 15 s and at most seven times the live heap, so a busy node collects about as often
+as before. A node with a smaller heap collects 1.4 times as often.
+
+| Not built | Reason |
+| --- | --- |
+| A share that adapts to misses | It must miss to learn, and the runtime remembers the slowest of its last cycles |
+| 30 s of headroom | It would save about 3% of a node's CPU time. In this guest, touching and converting the added memory costs what that saves in two minutes |
+| Fewer live objects | A node had 730,000 in 130 MB, and marked them in 0.4 s of CPU time on a busy guest. The largest site, the rows of the catalogs' overlays, has 8% |

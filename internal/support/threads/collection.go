@@ -5,8 +5,9 @@ import (
 	"runtime/metrics"
 )
 
-// earlyCollectionShare of the growth from the live heap to its goal precedes the runtime's own trigger, which is at up to 95%.
-const earlyCollectionShare = 0.9
+// earlyCollectionShare of the growth from the live heap to its goal precedes the runtime's own trigger. That is
+// at 70 to 95%, and the slower the last collections were, the earlier. See journal/design/heap-headroom.md.
+const earlyCollectionShare = 0.65
 
 // collector starts each garbage collection just before the runtime would, with all threads. On one thread
 // marking delays every request, and GOMAXPROCS cannot change once it has begun.
@@ -36,8 +37,11 @@ func (c *collector) isDue(heap heapSample) bool {
 
 // collectIfDue follows each sample of the governor. threadCount is the number of threads without RequestAll.
 func (c *collector) collectIfDue(threadCount int) {
-	if c.isDue(readHeapSample()) && threadCount < GetLimit() {
-		setThreadCount(GetLimit())
+	if !c.isDue(readHeapSample()) || threadCount >= GetLimit() {
+		return
+	}
+	setThreadCount(GetLimit())
+	if readHeapSample().cycleCount == c.cycleCount { // Otherwise setThreadCount has waited for the runtime's collection.
 		runtime.GC()
 	}
 }

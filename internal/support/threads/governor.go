@@ -196,8 +196,10 @@ func restoreLimit() {
 }
 
 func setThreadCount(count int) {
+	totalCount := count + int(currentSpareCount.Load())
+	previousCount := runtime.GOMAXPROCS(totalCount) // It waits for the end of a running collection's marking.
 	currentCount.Store(int64(count))
-	if count += int(currentSpareCount.Load()); runtime.GOMAXPROCS(count) != count {
+	if previousCount != totalCount {
 		changesTotal.Inc()
 	}
 }
