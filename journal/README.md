@@ -159,6 +159,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Rolling upgrades only from the previous release](design/upgrade-policy.md)
 - [Delta cycles and the protocol version](design/valid-packs.md)
 - [Old extent files are verified against their records, and old tokens end with their cluster](design/verifying-old-extent-files.md)
+- [Slots that bind only while the processors are busy](design/work-conserving-slots.md)
 - [Worker CPU in the main job](design/worker-cpu.md)
 - [Memory of workers and of a node](design/worker-memory.md)
 - [Worker pool](design/worker-pool.md)
@@ -414,7 +415,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [The command line misread numbers](bugs/misread-numbers.md)
 - [Open: a rejected push gets an unknown outcome while releases are mixed](bugs/mixed-gateways-unknown-outcome.md)
 - [A move waits for a node that cannot store extents, even if it drains](bugs/move-waits-for-failing-extent-store.md)
-- [Open: pushes of many commits to new forks wait for seconds on a loaded node](bugs/multi-commit-pushes-wait.md)
+- [Pushes of many commits to new forks waited for seconds on a loaded node](bugs/multi-commit-pushes-wait.md)
 - [A firewall test failed on a kernel with Multipath TCP](bugs/multipath-tcp-test-listener.md)
 - [A second process takes the name of a seed at which nodes queue](bugs/name-check-in-seed-queue.md)
 - [A repeated namespace deletion reported no more repositories](bugs/namespace-deletion-reused-plan.md)

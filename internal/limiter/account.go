@@ -16,6 +16,9 @@ type account struct {
 	balance, reserved time.Duration
 	// longCallDebt is the cost of a repository's long calls that its credit did not cover. It delays no cheap request.
 	longCallDebt time.Duration
+	// allowance is the unused part of the repository's Allowance. hasAllowance is also set while a push waits for one.
+	allowance    time.Duration
+	hasAllowance bool
 	// withinShareAt is when the repository's cheap requests so far, or the credit that the family has spent, fit in their share.
 	withinShareAt time.Duration
 	// busyUntil is withinShareAt for maxRepositoryShare of one CPU.
@@ -219,6 +222,24 @@ const longCallCost = maxAddedDelay / 2
 func (l *Limiter) AdmitLongCall(ctx context.Context, key scheduler.Key) error {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
+	return l.admitLongCall(ctx, key, now)
+}
+
+// TryAdmitLongCall is AdmitLongCall for a caller that holds a worker, and must not wait. A refusal charges nothing.
+func (l *Limiter) TryAdmitLongCall(key scheduler.Key) bool {
+	now := l.lockAndAdvance()
+	defer l.mutex.Unlock()
+	repository, family := l.accounts.getAccounts(key)
+	l.pushes.removeRepository(repository)
+	l.cpu.serveWaiters(now)
+	if repository.getLongCallCredit() < longCallCost && min(longCallCost-family.balance-family.reserved, maxBalance) > l.cpu.tokens {
+		family.elasticAt = now
+		return false
+	}
+	return l.admitLongCall(context.Background(), key, now) == nil
+}
+
+func (l *Limiter) admitLongCall(ctx context.Context, key scheduler.Key, now time.Duration) error {
 	repository, family := l.accounts.getAccounts(key)
 	l.pushes.removeRepository(repository)
 	family.addBalance(-longCallCost)
@@ -261,6 +282,9 @@ func (l *Limiter) TryAdmitCostlyCall(key scheduler.Key) bool {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
+	if repository.allowance > 0 {
+		return true
+	}
 	if max(family.balance+family.getRecentCredit(now), repository.getLongCallCredit()) >= longCallCost {
 		family.addBalance(-quantum)
 		return true
@@ -292,6 +316,9 @@ func (l *Limiter) ChargeWork(key scheduler.Key, cost time.Duration) {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
+	if cost = repository.spendAllowance(cost); cost == 0 {
+		return
+	}
 	repository.addBalance(-cost)
 	repository.addBalance(min(l.chargeFamily(family, cost, now), max(-repository.balance, 0)))
 	uncoveredTime := scaleDuration(min(cost, family.getDeficit()), 1/l.cpu.rate)

@@ -1,6 +1,7 @@
 package limiter
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -153,6 +154,30 @@ func TestLimiter_BeginClientRequest_delaysOnlySuddenIncreaseOfNewRepositories(t 
 		time.Sleep(2000 * 2 * quantum)
 		require.Zero(t, countDelayed(listKeys("a", 4, 500), 2*quantum))
 		time.Sleep(maxWait)
+	})
+}
+
+func TestLimiter_BeginClientRequest_newRepositoriesThatAStallPostponedKeepTheirCredit(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		const interval, stallDuration = 2 * quantum, 500 * time.Millisecond
+		s.startCongestion()
+		s.startClients(100*time.Millisecond, listKeys("b", 0, 50)...)
+		ctx, cancel := context.WithCancel(s.ctx)
+		cancel() // A request that would wait fails.
+		countDelayed := func(keys []scheduler.Key, interval time.Duration) (delayedCount int) {
+			for _, key := range keys {
+				time.Sleep(interval)
+				request, err := s.BeginClientRequest(ctx, key, 1)
+				if request.End(); err != nil {
+					delayedCount++
+				}
+			}
+			return delayedCount
+		}
+		countDelayed(listKeys("a", 1, 5000), interval)
+		time.Sleep(stallDuration)
+		require.Zero(t, countDelayed(listKeys("a", 2, int(stallDuration/interval)), interval/5))
+		require.Greater(t, countDelayed(listKeys("a", 3, 500), 0), 400)
 	})
 }
 

@@ -233,6 +233,20 @@ func (b *bucket) removeWaiter(removed *waiter) {
 // serveWaiters gives the tokens to one waiter after another, so that their work starts evenly spaced.
 func (b *bucket) serveWaiters(now time.Duration) {
 	b.addElapsedTokens(now)
+	b.distributeTokens()
+}
+
+// refundTokens returns tokens that were taken for work that was not done.
+func (b *bucket) refundTokens(tokens, now time.Duration) {
+	b.addElapsedTokens(now)
+	b.used -= tokens
+	if b.rate != unlimitedRate {
+		b.tokens += tokens
+	}
+	b.distributeTokens()
+}
+
+func (b *bucket) distributeTokens() {
 	for len(b.waiters) > 0 {
 		next := b.waiters[0]
 		next.remaining -= b.takeTokens(next.remaining)
@@ -266,7 +280,7 @@ func (b *bucket) setRate(rate float64, now time.Duration) {
 
 // endWindow returns the tokens that were taken since its last call.
 func (b *bucket) endWindow() (used time.Duration) {
-	used, b.used = b.used, 0
+	used, b.used = max(b.used, 0), min(b.used, 0) // A refund can follow the end of its window.
 	b.metrics.costSeconds.Add(used.Seconds())
 	return used
 }

@@ -44,8 +44,8 @@ type clientTable struct {
 type newAccountLimit struct {
 	// count is that of the accounts that were opened in this window. The first maxCount start with credit.
 	count, maxCount atomic.Int64
-	// averageCount is guarded by Limiter.mutex.
-	averageCount float64
+	// Limiter.mutex guards averageCount, and postponedCount, by which recent windows have stayed below it.
+	averageCount, postponedCount float64
 }
 
 type clientEntry struct {
@@ -75,11 +75,16 @@ func (t *clientTable) lockOrOpenAccount(name uint64, limit *newAccountLimit, now
 }
 
 // endWindow makes each limit follow the usual number of new accounts, because to one of many gateways most repositories are new.
+// The requests that a stall has postponed arrive together, and keep their credit.
 func (t *clientTable) endWindow(elapsed time.Duration, cpuCount int64) {
 	for _, limit := range [...]*newAccountLimit{&t.singleCallLimit, &t.multipleCallLimit} {
-		count := float64(limit.count.Swap(0)) * window.Seconds() / elapsed.Seconds()
-		limit.averageCount += (count - limit.averageCount) * min(elapsed.Seconds()/sustainedLoadWindow.Seconds(), 1)
-		limit.maxCount.Store(int64(2*limit.averageCount) + cpuCount*int64(scaleDuration(window, maxRepositoryShare)/commandCost))
+		windowCount, weight := elapsed.Seconds()/window.Seconds(), min(elapsed.Seconds()/sustainedLoadWindow.Seconds(), 1)
+		excessCount := float64(limit.count.Swap(0)) - limit.averageCount*windowCount
+		limit.averageCount += excessCount / windowCount * weight
+		if limit.postponedCount = max(limit.postponedCount*(1-weight)-excessCount, 0); elapsed > sustainedLoadWindow {
+			limit.postponedCount = 0
+		}
+		limit.maxCount.Store(int64(2*limit.averageCount+limit.postponedCount) + cpuCount*int64(scaleDuration(window, maxRepositoryShare)/commandCost))
 	}
 }
 

@@ -24,7 +24,7 @@ func (l *Limiter) endWindow(now time.Duration) {
 	l.accounts.rotate(now)
 	l.clients.endWindow(elapsed, l.cpuCount)
 
-	used := max(l.cpu.endWindow(), l.disk.endWindow())
+	used := max(l.cpu.endWindow(), l.disk.endWindow(), l.allowances.endWindow()-scaleDuration(elapsed, l.getAllowanceRate()))
 	c.usage += (used.Seconds()/elapsed.Seconds() - c.usage) * min(gain*elapsed.Seconds()/window.Seconds(), 1)
 	schedulingDelay := l.readSchedulingDelay()
 	l.reportBacklog(schedulingDelay)
@@ -33,13 +33,14 @@ func (l *Limiter) endWindow(now time.Duration) {
 	rate := l.computeRate(now, isSaturated && waitingCount > 0)
 	l.cpu.setRate(rate, now)
 	l.disk.setRate(rate, now)
+	l.allowances.setRate(rate+l.getAllowanceRate(), now)
 	rateGauge.Set(rate)
 	l.repair.endWindow(elapsed, isSaturated)
 
 	l.pushes.endWindow(now, l.getMaxPushes())
-	c.slots = l.computeSlots(isSaturated || l.pushes.isStanding.Load(), elapsed)
+	c.slots = l.computeSlots(isSaturated, elapsed)
 	l.Slots.SetCapacity(c.slots)
-	l.operations.endWindow(now, elapsed)
+	l.operations.endWindow(now, elapsed, waitingCount)
 }
 
 func (l *Limiter) getMinRate() float64 { return minElasticShare * float64(l.cpuCount) }
@@ -74,7 +75,7 @@ func (l *Limiter) computeRate(now time.Duration, hasBacklog bool) float64 {
 
 // computeSlots shrinks the gateway while the node is saturated. More requests at once would only
 // lengthen the runtime's run queue, which is not fair and which a request passes at each of its
-// steps. A slow or failed owner leaves the processors idle, so it does not look like overload.
+// steps. A stall looks like saturation too, so the result binds only while the processors are busy (idle_processors.go).
 func (l *Limiter) computeSlots(isSaturated bool, elapsed time.Duration) int64 {
 	slots := l.controller.slots
 	heldSlots, _ := l.Slots.GetUsage()

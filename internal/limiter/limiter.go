@@ -6,7 +6,7 @@
 // serve namespaces and families fairly (bucket.go). One controller sets the rate of the buckets from
 // the latency of interactive work (controller.go, latency.go). Interactive work is refused only
 // while it has a standing queue of its own (operations.go, pushes.go).
-// The repair of replicas has a further share of the CPUs (repair.go).
+// The repair of replicas and pushes of many commits each have a further share of the CPUs (repair.go, allowance.go).
 //
 // A limiter has no goroutine: its callers advance the controller. See journal/design/limiter.md.
 package limiter
@@ -33,6 +33,9 @@ type Limiter struct {
 	cpuCount    int64
 	// readSchedulingDelay returns the mean time that goroutines have waited for a processor since its last call.
 	readSchedulingDelay func() time.Duration
+	// isIdle reports whether a processor is free for another request at this moment.
+	isIdle       func() bool
+	hasIdleTimer atomic.Bool
 	// Every other time in this package is a duration since epoch.
 	epoch time.Time
 	// windowEnd is the time at which the controller's next step is due.
@@ -42,6 +45,7 @@ type Limiter struct {
 	mutex      sync.Mutex
 	accounts   accountTable
 	cpu, disk  bucket
+	allowances bucket
 	requests   activity
 	controller controller
 	operations operationBacklog
@@ -55,16 +59,25 @@ type Limiter struct {
 }
 
 // Get returns the limiter of this process. It is first called after the node has set GOMAXPROCS.
-var Get = sync.OnceValue(func() *Limiter { return New(threads.GetLimit(), new(schedulingDelayMeter).readMean) })
+var Get = sync.OnceValue(func() *Limiter {
+	return NewWithIdleSignal(threads.GetLimit(), new(schedulingDelayMeter).readMean, isRunQueueShort)
+})
 
 // New returns the limiter of an idle node. Only simulations need another than that of Get.
 func New(cpuCount int, readSchedulingDelay func() time.Duration) *Limiter {
+	return NewWithIdleSignal(cpuCount, readSchedulingDelay, func() bool { return false })
+}
+
+// NewWithIdleSignal is New with a function that reports whether a processor is free at this moment.
+func NewWithIdleSignal(cpuCount int, readSchedulingDelay func() time.Duration, isIdle func() bool) *Limiter {
 	// An epoch in the past makes the zero value of a time mean "long ago".
-	l := &Limiter{cpuCount: int64(cpuCount), readSchedulingDelay: readSchedulingDelay, epoch: time.Now().Add(-maxWait)}
-	l.Slots = NewSlotQueue(scheduler.Config{Name: "initial", Capacity: l.GetMaxSlots(), Share: l.GetMaxSlots() / 2, MaxWaiting: 4 * maxBacklog, Timeout: 10 * time.Second})
+	l := &Limiter{cpuCount: int64(cpuCount), readSchedulingDelay: readSchedulingDelay, isIdle: isIdle, epoch: time.Now().Add(-maxWait)}
+	l.Slots = NewSlotQueue(scheduler.Config{
+		Name: "initial", Capacity: l.GetMaxSlots(), Share: l.GetMaxSlots() / 2, MaxWaiting: 4 * maxBacklog, Timeout: 10 * time.Second, OnWait: l.startIdleTimer,
+	})
 	streamCount := l.countStreamSlots()
 	l.streamSlots = scheduler.NewQueue(scheduler.Config{Name: "bulk", Capacity: streamCount, LongCapacity: streamCount, MaxWaiting: scheduler.Unlimited})
-	l.cpu, l.disk = newBucket(l, "cpu"), newBucket(l, "disk")
+	l.cpu, l.disk, l.allowances = newBucket(l, "cpu"), newBucket(l, "disk"), newBucket(l, "push")
 	l.controller, l.repair = newController(l.GetMaxSlots()), repairBudget{share: maxRepairShare}
 	l.pushes = pushBacklog{namespaceCounts: keyCounts{}, familyCounts: keyCounts{}}
 	return l

@@ -27,6 +27,8 @@ type operationBacklog struct {
 	standingQueue
 	// shortLength is the number of operations that start in half a window.
 	shortLength int
+	// peakLength is the most requests that were waiting since shortAt last changed.
+	peakLength int
 	// The counts are those of the current window.
 	checkedCount, admittedCount, backloggedCount int
 	// immediateCount counts, without the mutex, the operations that found no backlog at all.
@@ -40,11 +42,18 @@ func (b *operationBacklog) getArrivingCount(key scheduler.Key) *int {
 	return &b.arrivingCounts[key.Namespace%uint64(len(b.arrivingCounts))]
 }
 
-func (b *operationBacklog) endWindow(now, elapsed time.Duration) {
+func (b *operationBacklog) endWindow(now, elapsed time.Duration, length int) {
 	immediateCount := int(b.immediateCount.Swap(0))
 	b.checkedCount += immediateCount
 	b.admittedCount += immediateCount
-	b.recordLength(now, elapsed > sustainedLoadWindow || 2*b.backloggedCount <= b.checkedCount)
+	isShort := elapsed > sustainedLoadWindow || 2*b.backloggedCount <= b.checkedCount
+	if b.peakLength = max(b.peakLength, length); isShort {
+		b.peakLength = length
+	} else if now-b.shortAt > sustainedLoadWindow && !b.isStanding.Load() && float64(length) < float64(b.peakLength)*(1-gain) {
+		// The node serves more than arrives. Near its capacity, it needs many seconds to make up for a stall.
+		b.shortAt, b.peakLength = now-sustainedLoadWindow/2, length
+	}
+	b.recordLength(now, isShort)
 	b.shortLength = int(time.Duration(b.admittedCount) * window / 2 / elapsed)
 	b.checkedCount, b.admittedCount, b.backloggedCount = 0, 0, 0
 	clear(b.arrivingCounts[:])

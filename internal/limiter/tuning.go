@@ -25,6 +25,10 @@ const (
 	minElasticShare = 0.025
 	// maxRepairShare is the fraction that the repair of replicas gets in addition, unless the node is saturated.
 	maxRepairShare = 0.16
+	// maxAllowanceShare is the fraction that pushes of many objects get in addition. One busy repository can take as much.
+	maxAllowanceShare = maxRepositoryShare
+	// maxAllowance is about the longest call of a shared worker.
+	maxAllowance = 50 * time.Millisecond
 
 	// quantum is the most CPU time that cheap work takes. It is also the time slice of a stream, and
 	// so the longest that a goroutine waits for a processor while those are not saturated.
@@ -41,6 +45,8 @@ const (
 
 	// RequestCost is the CPU time that all nodes together spend on a small request, outside of workers.
 	RequestCost = 300 * time.Microsecond
+	// maxObjectCost is several times a worker's usual CPU time for one object of a small push.
+	maxObjectCost = 100 * time.Microsecond
 	// messageKiBCost is that for each KiB that is decoded, relayed or logged, and streamKiBCost for
 	// each KiB that one node only copies, checksums and encrypts.
 	messageKiBCost = 20 * time.Microsecond

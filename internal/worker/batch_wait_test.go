@@ -14,7 +14,7 @@ import (
 )
 
 // ingestBatchBesideUploads validates a batch while a fork of its repository holds every permit that it can get from uploads.
-func ingestBatchBesideUploads(t *testing.T, uploads *scheduler.Queue) error {
+func ingestBatchBesideUploads(t *testing.T, uploads *exclusiveQueue) error {
 	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, nil)
 	pool.queues.upload = uploads
 	request := &actorapi.StageRequest{Repo: model.RepoState{ID: model.RepoID{1}}, Batch: make([]actorapi.Mutation, 2)}

@@ -30,7 +30,7 @@ type route struct {
 	// usesActor is false for the methods that only read or write the database and the log.
 	usesActor bool
 	// queue admits the call to an exclusive worker.
-	queue       *scheduler.Queue
+	queue       *exclusiveQueue
 	isExclusive bool
 	// isLong is set for a call that is known to keep an exclusive worker beyond exclusiveQuantum.
 	isLong bool

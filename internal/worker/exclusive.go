@@ -69,20 +69,16 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	}
 	// Other repositories wait for the calls on databases, and small pushes for maintenance.
 	isElastic := chosen.usesActor && !chosen.isMaintenance
-	if isElastic {
-		limiter.Get().WithdrawRequestCredit(chosen.key)
-	}
-	permit, err := acquirePermit(waitCtx, chosen.queue, request)
-	if err != nil {
-		return lease{}, err
-	}
+	var permit scheduler.Permit
 	chargeCall := limiter.Get().ChargeWork
 	if isElastic {
 		chargeCall = limiter.Get().ChargeLongCall
-		if err := limiter.Get().AdmitLongCall(waitCtx, chosen.key); err != nil {
-			permit.Release()
-			return lease{}, err
-		}
+		permit, err = chosen.queue.acquireElasticPermit(waitCtx, limiter.Get(), chosen.key, request)
+	} else {
+		permit, err = acquirePermit(waitCtx, chosen.queue.Queue, request)
+	}
+	if err != nil {
+		return lease{}, err
 	}
 	start := time.Now()
 	acquiredProcess, err := e.acquireProcess(ctx, chosen.affinity)
@@ -115,7 +111,7 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	return acquired, nil
 }
 
-func hasBacklog(queue *scheduler.Queue) bool {
+func hasBacklog(queue *exclusiveQueue) bool {
 	_, waitingCount := queue.GetUsage()
 	return waitingCount > 0
 }

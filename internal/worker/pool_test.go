@@ -144,7 +144,7 @@ func TestCall_fullQueueRefusesAndDoesNotBlockOthers(t *testing.T) {
 		blocked <- struct{}{}
 		<-ctx.Done()
 	})
-	pool.queues.upload = newCallQueue(scheduler.Config{Capacity: 1})
+	pool.queues.upload.Queue = newCallQueue(scheduler.Config{Capacity: 1})
 	ctx, cancel := context.WithCancel(t.Context())
 	upload := func() error {
 		state := newForkState()
@@ -178,7 +178,7 @@ func TestCall_preemptsALongCallForAShortOneAndRepeatsIt(t *testing.T) {
 			<-ctx.Done()
 		}
 	})
-	pool.queues.fetch = newCallQueue(scheduler.Config{Capacity: 2, LongCapacity: 1, Reclaim: scheduler.PreemptLong})
+	pool.queues.fetch.Queue = newCallQueue(scheduler.Config{Capacity: 2, LongCapacity: 1, Reclaim: scheduler.PreemptLong})
 	listRefs := func() error {
 		state := newForkState()
 		_, err := CallExclusive(t.Context(), pool, state.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: state})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/scheduler"
 )
 
@@ -24,13 +25,13 @@ const (
 // A call waits only for calls of a lower level, on any node, so the queues cannot deadlock.
 type exclusiveQueues struct {
 	// The calls on actors never wait for each other. They are separate so that one kind cannot starve another.
-	upload, content, fetch, write *scheduler.Queue
+	upload, content, fetch, write *exclusiveQueue
 	// derive builds reachable sets, which wait for change tables.
-	derive *scheduler.Queue
+	derive *exclusiveQueue
 	// deriveLeaf builds clones and change tables, which wait for layers and row extents.
-	deriveLeaf *scheduler.Queue
+	deriveLeaf *exclusiveQueue
 	// database exports layers and writes or verifies databases. Its calls wait for no worker.
-	database *scheduler.Queue
+	database *exclusiveQueue
 }
 
 func newExclusiveQueues(heavyCallCount int) exclusiveQueues {
@@ -45,13 +46,51 @@ func newExclusiveQueues(heavyCallCount int) exclusiveQueues {
 	}
 }
 
+// exclusiveQueue admits one kind of call to the exclusive workers.
+type exclusiveQueue struct {
+	*scheduler.Queue
+	// shortWaiters and longWaiters admit the calls that have to wait for the limiter. A namespace has few there at a time,
+	// so that its many families do not crowd out its other work, and each call pays for those that have ended before it.
+	shortWaiters, longWaiters *scheduler.Queue
+}
+
 // newExclusiveQueue has one worker more than long calls, or the calls of one family, may occupy.
-func newExclusiveQueue(name string, longCallCount int) *scheduler.Queue {
-	return scheduler.NewQueue(scheduler.Config{
-		Name: "exclusive-" + name, Capacity: int64(longCallCount) + 1,
-		LongCapacity: int64(longCallCount), Share: int64(longCallCount), FamilyShare: int64(longCallCount),
-		Reclaim: scheduler.PreemptLong, Quantum: exclusiveQuantum, MaxWaiting: maxQueueLength, MaxExpectedWait: maxExclusiveWait,
-	})
+func newExclusiveQueue(name string, longCallCount int) *exclusiveQueue {
+	share := int64(longCallCount)
+	waiters := scheduler.Config{
+		Name: "limiter-" + name, Capacity: maxQueueLength, LongCapacity: max(share, 1), NamespaceShare: share + 1, FamilyShare: share,
+		MaxWaiting: maxQueueLength, MaxExpectedWait: maxExclusiveWait,
+	}
+	return &exclusiveQueue{
+		Queue: scheduler.NewQueue(scheduler.Config{
+			Name: "exclusive-" + name, Capacity: share + 1, LongCapacity: share, Share: share, FamilyShare: share,
+			Reclaim: scheduler.PreemptLong, Quantum: exclusiveQuantum, MaxWaiting: maxQueueLength, MaxExpectedWait: maxExclusiveWait,
+		}),
+		shortWaiters: scheduler.NewQueue(waiters), longWaiters: scheduler.NewQueue(waiters),
+	}
+}
+
+// acquireElasticPermit returns a permit once load has admitted a long call of account. It holds none while it waits for load.
+func (q *exclusiveQueue) acquireElasticPermit(ctx context.Context, load *limiter.Limiter, account scheduler.Key, request scheduler.Request) (scheduler.Permit, error) {
+	load.WithdrawRequestCredit(account)
+	permit, err := acquirePermit(ctx, q.Queue, request)
+	if err != nil || load.TryAdmitLongCall(account) {
+		return permit, err
+	}
+	permit.Release()
+	waiters := q.shortWaiters
+	if request.IsLong {
+		waiters = q.longWaiters
+	}
+	waiterPermit, err := acquirePermit(ctx, waiters, scheduler.Request{Key: request.Key})
+	if err != nil {
+		return scheduler.Permit{}, err
+	}
+	defer waiterPermit.Release()
+	if err := load.AdmitLongCall(ctx, account); err != nil {
+		return scheduler.Permit{}, err
+	}
+	return acquirePermit(ctx, q.Queue, request)
 }
 
 func newCallQueue(config scheduler.Config) *scheduler.Queue {

@@ -1,4 +1,4 @@
-# Open: pushes of many commits to new forks wait for seconds on a loaded node
+# Pushes of many commits to new forks waited for seconds on a loaded node
 
 ## Problem
 
@@ -26,7 +26,7 @@ The probable reason is that the 15,000 requests of a closed loop accumulate at t
 **Pushes of one commit are not affected.** The same setup without `--batch-setup` made about 12,000 of them to 450 forks of new baselines. None ran in an exclusive worker, and none took 1 s.
 Baselines larger than the default of 3,072 files, and a failover, were not tried.
 
-## What was tried
+## What was tried first
 
 Both options let a refused push wait for 5 ms of elastic capacity, and then repeat it once in the shared worker. The second is commit dd9023578, which 5276e962b removes.
 The probe is that of `bench neighbours`: another user's pushes and clones of up to 2.5 MB, here beside the tenant `compressible-pushes`.
@@ -48,7 +48,31 @@ Not tried: refunding `longCallCost` after the call, or a higher `minElasticShare
   By the limiter's design, the pushes are fast when their family has credit from cheap requests, or when other work leaves capacity.
 - **That the exclusive workers were the bottleneck.** Removing 97% of their calls did not shorten the setup.
 
-## What remains
+## Fix
 
-`TestLimiter_multiCommitPushesToNewForksDoNotWaitOnALoadedNode` is the expected-failure test. A fix has to give this work more than the minimum rate, without giving that to tenants whose pushes are costly on purpose.
-Until then, fewer concurrent pushes shorten the wait: the setup on 100 servers succeeded with 50 concurrent requests for each server.
+**Invariants.** A call that waits for the limiter holds nothing that another namespace, or a repository with credit, needs. All work of a push is paid for, from the family's credit or from a bucket whose rate is bounded.
+
+1. **An allowance** (`limiter/allowance.go`). A small push with more than 40 objects, whose bytes do not outweigh them, pays 0.1 ms for each object in advance, up to 50 ms. Its calls in the shared worker
+   use that up, and the rest is refunded. The family's credit pays if it can. Otherwise a bucket of such pushes does, whose rate is that of elastic work plus 10% of the CPUs. One busy repository can
+   already take that share. The push is no longer repeated in an exclusive worker, which had nearly doubled its cost. The tenants of `bench neighbours` push two or three objects, and get nothing from it.
+2. **No permit during the wait** (`worker/queue.go`). A call that has its permit only asks the limiter. If it has to wait, it returns the permit and joins the queue `limiter-*`, which lets as many calls of
+   each namespace wait as the workers' queue did for all. It leaves that queue when it has a permit again.
+
+| Rejected by reasoning | Why |
+|---|---|
+| The limiter first, and then the permit | A backlog passes for 5 ms a call before the first has been charged, and the excess is lost at the bound of the deficit. Every family of a tenant also enters the fair queue, as in the first option above |
+| Credit for each commit or each new fork, without a bucket | Nothing bounds the sum over thousands of forks |
+| An allowance that also admits a call to an exclusive worker | A pack header that claims 50 objects would buy a call of any cost |
+
+Three nodes with `--cpus 2` ran on three vCPUs of a busy machine, beside `bench populate --push --clients 64`. Each column is one setup of 1,000 sessions with 128 concurrent requests, with both changes together.
+
+| | Before | After |
+|---|--:|--:|
+| Setup, s | 31.7 | 9.4 |
+| Slowest push, s | 23.3 | 1.6 |
+| Calls in exclusive workers | 442 | 7 |
+| Refusals | 7 | 0 |
+
+**Tests:** `TestLimiter_multiCommitPushesToNewForksDoNotWaitOnALoadedNode`, `TestLimiter_AdmitPush_*` and `TestExclusiveQueue_*`.
+
+**Cost.** A tenant that pushes many tiny objects in a loop gets 12.5% of a loaded node instead of 2.5%. A closed loop of such pushes still waits for its concurrency divided by that rate.

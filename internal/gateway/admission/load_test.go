@@ -27,6 +27,8 @@ type simulatedNode struct {
 	getBackendLatency func(index int) time.Duration
 	// usesTLS makes each operation first spend half of serviceTime, a third of its total, on a handshake.
 	usesTLS bool
+	// extraSchedulingDelay is the part of the mean delay that stalls cause, and not the requests.
+	extraSchedulingDelay time.Duration
 
 	mutex     sync.Mutex
 	busyUntil time.Time
@@ -39,7 +41,8 @@ type loadResult struct {
 
 func newSimulatedNode() *simulatedNode {
 	n := &simulatedNode{serviceTime: time.Millisecond, getBackendLatency: func(int) time.Duration { return 0 }}
-	n.Controller = NewControllerWithLimiter("", limiter.New(1, func() time.Duration { return n.useProcessor(0) }))
+	n.Controller = NewControllerWithLimiter("", limiter.NewWithIdleSignal(1,
+		func() time.Duration { return n.useProcessor(0) + n.extraSchedulingDelay }, func() bool { return n.useProcessor(0) == 0 }))
 	return n
 }
 
@@ -239,5 +242,35 @@ func TestReservation_Enter_sharesItsTimeoutWithTheLimiter(t *testing.T) {
 		reservation.limiterWait = limiter.MaxGatewayWait - time.Second
 		require.Error(t, reservation.Enter(t.Context(), controller.Content))
 		require.Equal(t, time.Second, time.Since(start))
+	})
+}
+
+func TestController_slowOwnerTakesNoSlotsFromOthersWhileTheProcessorIsIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowLatency, roundTrip = 90 * time.Millisecond, 10 * time.Millisecond
+		node := newSimulatedNode()
+		node.extraSchedulingDelay = 5 * time.Millisecond
+		node.getBackendLatency = func(index int) time.Duration { return max(time.Duration(index%3/2)*slowLatency, roundTrip) }
+		result := node.offerLoad(t, "a", node.serviceTime*5/4, 3*time.Second, 4*time.Second)
+		require.Zero(t, result.refusedCount)
+		slices.Sort(result.latencies)
+		require.Less(t, result.latencies[len(result.latencies)*66/100], 3*roundTrip)
+	})
+}
+
+func TestController_backlogThatShrinksIsNotOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		node.offerLoad(t, "a", node.serviceTime*5/4, 0, 3*time.Second)
+		node.useProcessor(900 * time.Millisecond) // The node needs 3.6 s to make up for this stall.
+		require.Zero(t, node.offerLoad(t, "a", node.serviceTime*5/4, 0, 6*time.Second).refusedCount)
+	})
+}
+
+func TestController_backlogThatGrowsSlowlyIsOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		result := node.offerLoad(t, "a", node.serviceTime*9/10, 4*time.Second, 4*time.Second)
+		require.Less(t, slices.Max(result.latencies), 150*time.Millisecond)
 	})
 }

@@ -40,8 +40,9 @@ type Config struct {
 	Capacity int64
 	// LongCapacity bounds the units of long requests. The default is three quarters of Capacity.
 	LongCapacity int64
-	// Share bounds the units of one repository, and FamilyShare those of one family. With 0 only Capacity does.
-	Share, FamilyShare int64
+	// Share bounds the units of one repository, FamilyShare those of one family, and NamespaceShare those of
+	// one namespace. With 0 only Capacity does.
+	Share, FamilyShare, NamespaceShare int64
 	// MaxWaiting bounds the waiting requests. With 0 none waits.
 	MaxWaiting int
 	// Timeout bounds each wait, unless it is 0.
@@ -52,6 +53,8 @@ type Config struct {
 	Reclaim         Reclaim
 	// Quantum is the time after which Reclaim applies.
 	Quantum time.Duration
+	// OnWait, if set, is called by each Acquire that has to wait, before it blocks.
+	OnWait func()
 }
 
 // Request asks for units of a Queue.
@@ -169,6 +172,9 @@ func (q *Queue) Acquire(ctx context.Context, request Request) (Permit, error) {
 		q.refuse(added)
 	}
 	q.mutex.Unlock()
+	if q.config.OnWait != nil {
+		q.config.OnWait()
+	}
 	defer timeline.RecordStage(ctx, "queue:"+q.config.Name, time.Now())
 	if !q.waitForResult(ctx, added, result, timeout) {
 		q.metrics.refusals.Inc()
@@ -271,7 +277,7 @@ func (q *Queue) addRequest(request Request) *node {
 		limit = min(limit, q.config.LongCapacity)
 	}
 	request.Size = max(min(request.Size, limit), 1)
-	return q.tree.addRequest(request, q.config.Share, q.config.FamilyShare)
+	return q.tree.addRequest(request, &q.config)
 }
 
 // submit grants request or leaves it waiting.
@@ -322,7 +328,7 @@ func (q *Queue) release(request *node) {
 	}
 	q.setState(request, pending)
 	// A sibling needs the whole queue for this long to receive the same service.
-	service := float64(now-request.grantedAt) * float64(request.request.Size) / float64(q.config.Capacity)
+	service := float64(now-request.grantedAt) * float64(request.request.Size) / float64(cmp.Or(q.config.NamespaceShare, q.config.Capacity))
 	q.tree.addUnits(request, -request.request.Size, now, time.Duration(penaltyFactor*service))
 	q.metrics.held.Sub(float64(request.request.Size))
 	q.tree.removeRequest(request)

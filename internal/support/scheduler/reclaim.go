@@ -71,6 +71,16 @@ func (q *Queue) endQuantums(state requestState) (hasMoved bool) {
 	return hasMoved
 }
 
+// ExemptOldest ends the quantum of up to count running requests under ExemptLong, oldest first, as far as others wait for their units.
+func (q *Queue) ExemptOldest(count int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for ; count > 0 && q.reclaimable.oldest != nil && q.findNext() != nil; count-- {
+		q.setState(q.reclaimable.oldest, exempt)
+		q.dispatch()
+	}
+}
+
 // scheduleDispatch keeps a running timer that is early enough.
 func (q *Queue) scheduleDispatch(delay time.Duration) {
 	now := q.getTime()

@@ -81,12 +81,12 @@ type tree struct {
 }
 
 // addRequest returns the node of a request that neither waits nor holds units yet.
-func (t *tree) addRequest(request Request, share, familyShare int64) *node {
-	account := t.getAccount(&t.root, request.Key.Namespace, 0)
+func (t *tree) addRequest(request Request, config *Config) *node {
+	account := t.getAccount(&t.root, request.Key.Namespace, config.NamespaceShare)
 	if request.Key.Family != 0 {
-		account = t.getAccount(account, request.Key.Family, familyShare)
+		account = t.getAccount(account, request.Key.Family, config.FamilyShare)
 	}
-	added := t.newNode(t.getAccount(account, request.Key.Repository, share))
+	added := t.newNode(t.getAccount(account, request.Key.Repository, config.Share))
 	added.request = request
 	return added
 }

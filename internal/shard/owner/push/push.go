@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"gitfleet/internal/git/pack"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
@@ -85,9 +86,12 @@ func (l Leader) submitPush(ctx context.Context, repository *model.Repository, wr
 		return l.publishUpload(repository.State.ID, write)
 	}
 	key := kernel.GetAccountKey(repository)
-	if err := limiter.Get().AdmitRequest(ctx, key, limiter.RequestCost+limiter.EstimateMessageCost(request.Msgsize())); err != nil {
+	objectCount, _ := pack.ParseHeader(request.Pack) // The actor reports an invalid pack.
+	allowance, err := limiter.Get().AdmitPush(ctx, key, request.Msgsize(), objectCount)
+	if err != nil {
 		return nil, err
 	}
+	defer allowance.End()
 	if len(request.Pack) <= model.MaxInlinePackBytes && request.LFS == nil {
 		defer limiter.Get().BeginPush(key).End()
 		return l.State.submitSmallPush(repository.State.ID, write)
