@@ -19,6 +19,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A forced recovery names the lost nodes and bans their disks](design/banned-disks.md)
 - [Batch packs](design/batch-packs.md)
 - [Disk writes of an evaluation batch](design/batch-writes.md)
+- [Batched and yielding checkpoints](design/batched-checkpoints.md)
 - [The benchmark](design/benchmark.md)
 - [No reachability bitmaps](design/bitmaps.md)
 - [Borrowed stamps: pushes that post to the first URL after a redirect](design/borrowed-stamps.md)
@@ -251,6 +252,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A catalog write on a full disk ended the node](bugs/catalog-write-on-full-disk.md)
 - [Certificates were loaded late, or too early](bugs/certificate-reloads.md)
 - [The fault checker blamed the product for a fork of a dropped collection](bugs/checker-housekeeping-versions.md)
+- [A checkpoint's syncs made gateways refuse requests at half load](bugs/checkpoint-holds-processors.md)
 - [The pace of checkpoints slowed with each one](bugs/checkpoint-pace-slowed.md)
 - [Writes were admitted whose checkpoints did not fit](bugs/checkpoints-of-new-repositories.md)
 - [A worker stopped before exec hung its node](bugs/child-stopped-before-exec.md)

@@ -31,7 +31,7 @@ const (
 	releaseCheckpointDelay = 10 * time.Second
 )
 
-// journalWriter is repodb.AppendEffects or repodb.CreateWithJournal.
+// journalWriter is the method AppendEffects or CreateWithJournal of a repodb.JournalBatch.
 type journalWriter func(dataDirectory string, request *actorapi.CheckpointRequest) (isWritten bool, err error)
 
 // BeginCheckpoint implements multiraft.StateMachine.
@@ -111,13 +111,14 @@ func (r *Replica) updateDatabases(ctx context.Context, updates []catalog.Databas
 	if len(updates) == 0 {
 		return nil
 	}
-	ticks := time.Tick(writerGrowthInterval)
-	err := runPacedTasks(ctx, r.store.databaseWriteSlots, ticks, updates, func(ctx context.Context, update catalog.DatabaseUpdate) error {
-		writeJournal := repodb.AppendEffects
-		if update.Effects.FirstSeq == 1 && (len(updates) > maxTableCreationBurst || !r.store.tableCreations.Allow()) {
-			writeJournal = repodb.CreateWithJournal
-		}
-		err := r.updateDatabase(ctx, update, writeJournal)
+	r.store.runningCheckpointCount.Add(1)
+	defer r.store.runningCheckpointCount.Add(-1)
+	remaining, err := r.writeJournals(ctx, updates)
+	if err != nil {
+		return err
+	}
+	err = runPacedTasks(ctx, r.store.databaseWriteSlots, time.Tick(writerGrowthInterval), remaining, func(ctx context.Context, update catalog.DatabaseUpdate) error {
+		err := r.updateDatabase(ctx, update)
 		databaseCounter.RecordResult(err)
 		return err
 	})
@@ -129,8 +130,8 @@ func (r *Replica) updateDatabases(ctx context.Context, updates []catalog.Databas
 
 // updateDatabase makes the effects of update independent of the log. A database that is damaged
 // on every replica fails only its own repository: no replay could restore it, so the log need not wait.
-func (r *Replica) updateDatabase(ctx context.Context, update catalog.DatabaseUpdate, writeJournal journalWriter) error {
-	_, err := RunWithRepair(ctx, r, update.Repo, func() (*actorapi.Empty, error) { return nil, r.writeEffects(ctx, update, writeJournal) })
+func (r *Replica) updateDatabase(ctx context.Context, update catalog.DatabaseUpdate) error {
+	_, err := RunWithRepair(ctx, r, update.Repo, func() (*actorapi.Empty, error) { return nil, r.writeEffects(ctx, update) })
 	if !errors.Is(err, errDatabaseLost) {
 		return err
 	}
@@ -156,9 +157,9 @@ func (r *Replica) preserveEffects(request *actorapi.CheckpointRequest) error {
 
 // writeEffects durably adds logged effects to a repository's database. The node writes them to
 // the journal if it can; otherwise a worker updates the tables.
-func (r *Replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdate, writeJournal journalWriter) error {
+func (r *Replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdate) error {
 	return r.writeEffectBatches(ctx, update, func(request *actorapi.CheckpointRequest) error {
-		isWritten, err := writeJournal(r.config.DataDirectory, request)
+		isWritten, err := repodb.AppendEffects(r.config.DataDirectory, request)
 		if !isWritten && err == nil {
 			err = r.updateTables(ctx, request)
 		}

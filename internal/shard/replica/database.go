@@ -124,7 +124,7 @@ func (r *Replica) replaceAndUpdateDatabase(ctx context.Context, stored model.Lay
 			return err
 		}
 		if logged.FirstSeq == stored.Seq+1 {
-			err := r.writeEffects(ctx, catalog.DatabaseUpdate{Repo: stored.Repo, Effects: logged}, repodb.AppendEffects)
+			err := r.writeEffects(ctx, catalog.DatabaseUpdate{Repo: stored.Repo, Effects: logged})
 			if err != nil {
 				return status.Errorf(status.Unavailable, "add the logged effects to the repaired database of repository %s: %v", stored.Repo, err)
 			}
@@ -143,7 +143,7 @@ func (r *Replica) rewindDatabase(ctx context.Context, id model.RepoID) bool {
 		update, state = c.GetDatabaseUpdate(repository), &repository.State
 	})
 	return err == nil && len(state.Epochs) > 0 && len(update.Effects.Indexes) > 0 &&
-		r.writeEffects(ctx, update, repodb.AppendEffects) == nil && r.verifyDatabase(ctx, state.GetLayerID()) == nil
+		r.writeEffects(ctx, update) == nil && r.verifyDatabase(ctx, state.GetLayerID()) == nil
 }
 
 func (r *Replica) replaceDatabase(ctx context.Context, layerID model.LayerID, dataDirectory string) error {
@@ -268,7 +268,7 @@ func (s *Store) serveDatabase(w http.ResponseWriter, request *http.Request) erro
 	// This replica does not repair here: two damaged replicas would wait for each other.
 	if update.Effects.FirstSeq <= layerID.Seq {
 		defer r.removeDatabaseIfReleased(layerID.Repo)
-		if err := r.writeEffects(request.Context(), update, repodb.AppendEffects); err != nil {
+		if err := r.writeEffects(request.Context(), update); err != nil {
 			return err
 		}
 	}

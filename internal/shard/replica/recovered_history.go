@@ -26,7 +26,7 @@ func (r *Replica) checkRecoveredHistory(ctx context.Context, id model.RepoID) er
 	if current.Seq == 0 {
 		return status.Errorf(status.Corrupt, "repository %s has a database and no effect", id)
 	}
-	if err = r.writeEffects(ctx, update, repodb.AppendEffects); err == nil {
+	if err = r.writeEffects(ctx, update); err == nil {
 		if err = repodb.CheckVersions(r.config.DataDirectory, current, nil); status.GetCode(err) == status.Unavailable {
 			err = status.Errorf(status.Corrupt, "the current version is pruned after a forced recovery: %v", err)
 		}

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -67,6 +68,9 @@ type Store struct {
 	directoryRemoval   wait.Task
 	sourceSlots        sync.Map // model.NodeID -> sourceSlots
 	exportReleases     sync.Map // The value of retainParameter -> context.CancelFunc
+
+	// runningCheckpointCount counts the checkpoints that are writing databases.
+	runningCheckpointCount atomic.Int64
 }
 
 // Open opens the node's catalogs and removes the unfinished copies of an earlier process.

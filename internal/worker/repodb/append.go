@@ -1,6 +1,7 @@
 package repodb
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -42,6 +43,13 @@ func tryLockFile(file *os.File) bool {
 // has space and no effect adds a row extent; the caller then uses Checkpoint. Writes to one
 // repository must not overlap.
 func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (isAppended bool, err error) {
+	var batch JournalBatch
+	isAppended, err = batch.AppendEffects(dataDirectory, request)
+	return isAppended, cmp.Or(err, batch.Sync())
+}
+
+// AppendEffects is the function AppendEffects without its sync.
+func (b *JournalBatch) AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (isAppended bool, err error) {
 	if len(request.RowIndexes) > 0 {
 		return false, nil
 	}
@@ -52,7 +60,11 @@ func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (i
 	if err != nil {
 		return false, nil //nolint:nilerr // Checkpoint creates the file or reports the failure.
 	}
-	defer file.Close()
+	defer func() {
+		if !isAppended {
+			file.Close()
+		}
+	}()
 	if !tryLockFile(file) {
 		return false, nil
 	}
@@ -64,13 +76,20 @@ func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (i
 	if !isValid || last.seq+1 != request.FirstSeq || last.journalSize+uint64(addedSize) > maxJournalBytes {
 		return false, nil
 	}
-	return true, writeDurably(file, appendFrames(make([]byte, 0, addedSize), request.Repo, last, request.Effects))
+	return true, b.writeFile(file, appendFrames(make([]byte, 0, addedSize), request.Repo, last, request.Effects))
 }
 
 // CreateWithJournal is like AppendEffects for a database that does not exist: it writes empty
 // tables and a journal from seq 1. The caller syncs the shard's directory. An
 // interrupted call leaves a damaged file, which is then rebuilt from the log.
 func CreateWithJournal(dataDirectory string, request *actorapi.CheckpointRequest) (isCreated bool, err error) {
+	var batch JournalBatch
+	isCreated, err = batch.CreateWithJournal(dataDirectory, request)
+	return isCreated, cmp.Or(err, batch.Sync())
+}
+
+// CreateWithJournal is the function CreateWithJournal without its sync.
+func (b *JournalBatch) CreateWithJournal(dataDirectory string, request *actorapi.CheckpointRequest) (isCreated bool, err error) {
 	template, err := getTemplate()
 	if err != nil || request.FirstSeq != 1 || len(request.RowIndexes) > 0 ||
 		uint64(frameOverhead+countFrameBytes(request.Effects)) > maxJournalBytes {
@@ -90,9 +109,8 @@ func CreateWithJournal(dataDirectory string, request *actorapi.CheckpointRequest
 	if err != nil {
 		return false, nil //nolint:nilerr // Checkpoint handles an existing file.
 	}
-	defer file.Close()
 	content := slices.Concat(template, encodeEmptyJournal(request.Repo, 0))
-	return true, writeDurably(file, appendFrames(content, request.Repo, trailer{journalSize: frameOverhead}, request.Effects))
+	return true, b.writeFile(file, appendFrames(content, request.Repo, trailer{journalSize: frameOverhead}, request.Effects))
 }
 
 // PreserveEffects durably appends the effects of request to a file that is damaged or missing,
@@ -107,7 +125,8 @@ func PreserveEffects(dataDirectory string, request *actorapi.CheckpointRequest) 
 		return err
 	}
 	frames := appendFrames(nil, request.Repo, trailer{seq: request.FirstSeq - 1, journalSize: maxJournalBytes}, request.Effects)
-	return errors.Join(threads.RunBlockingCall(func() error { return writeDurably(file, frames) }), file.Close(), durable.SyncDirectory(filepath.Dir(path)))
+	var batch JournalBatch
+	return errors.Join(batch.writeFile(file, frames), batch.Sync(), durable.SyncDirectory(filepath.Dir(path)))
 }
 
 // openFile omits the system calls with which os.OpenFile tries to add a file to the poller.
@@ -121,13 +140,4 @@ func openFile(path string, flags int) (*os.File, error) {
 		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}
 	return os.NewFile(uintptr(opened), path), nil
-}
-
-func writeDurably(file *os.File, data []byte) error {
-	return diskio.Write(filepath.Dir(file.Name()), func() error {
-		if _, err := file.Write(data); err != nil {
-			return err
-		}
-		return os.NewSyscallError("fdatasync", unix.Fdatasync(int(file.Fd())))
-	})
 }
