@@ -63,7 +63,7 @@ func (s *layerSources) fetchLayer(ctx context.Context, layerID model.LayerID, ba
 		return s.requestLayer(ctx, getCachedLayerMethod, source, layerID, base)
 	}
 	isLost := func(err error) bool { return status.GetCode(err) == status.SnapshotLost }
-	fetched, err := health.HedgedRead[*layer.Layer]{Network: s.config.Network, Sources: sources, Read: read, IsFinal: isLost}.Run(ctx)
+	fetched, err := health.HedgedRead[*layer.Layer]{Network: s.config.Network, Sources: sources, Read: read, IsFinal: isLost, AvoidsSlowSource: true}.Run(ctx)
 	if err != nil && !isLost(err) {
 		return nil, status.Errorf(status.Unavailable, "no replica supplied snapshot %d of repository %s: %v", layerID.Seq, layerID.Repo, err)
 	}

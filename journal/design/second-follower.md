@@ -44,6 +44,31 @@ waits for the 90th percentile of its recent waits (`support/hedge`), between 0.2
 
 A call that has lost is left to finish, because cancelling it would cost another frame. The gateway repeats the read only after 250 ms without either follower, or on a later term.
 
+A follower that has lost is asked second for a few seconds.
+
+A quiet 32-core machine ran [the slow-node scenario](leader-changes.md#measurements) at 6,000 operations/s, with one of 12 nodes at 40% of its core. The variants alternated three times. The host
+disturbed the first round. The new variants include the lists of leaders. Asking both was a switch in commit 391f2ca2, which is on no branch.
+
+| | One follower, as before | The second after the delay | Both at once |
+|---|--:|--:|--:|
+| Server CPU for an operation, µs | 1,459; 1,302; 1,240 | 1,323; 1,246; 1,273 | 1,384; 1,285; 1,335 |
+| p99 before the slowdown, ms | 225; 68; 58 | 51; 50; 56 | 98; 51; 87 |
+| p99 through healthy gateways in the first 5 s | 336; 213; 205 | 381; 348; 344 | 270; 291; 623 |
+| The same in the next 7 s | 86; 75; 62 | 77; 59; 66 | 74; 52; 69 |
+
+Asking both cost 3 to 5% more CPU in each round, and did not shorten the tail. The delay asked twice for 0.14 reads in an operation.
+
+Loopback has no round trip to save, so a model covered that. Each call takes a round trip with 10% of jitter, and 3% of the calls also stall for a mean of 30 ms. Cells are the p99 of the wait after the leader's
+response in ms, and the share of reads that ask twice.
+
+| Round trip | One follower | Both at once | The second at the leader's response | The second after the delay |
+|---|--:|--:|--:|--:|
+| 0.1 ms | 32 | 0.3; 100% | 0.6; 20% | 0.8; 10% |
+| 2 ms | 32 | 0.4; 100% | 2.4; 26% | 2.7; 10% |
+| 10 ms | 32 | 1.8; 100% | 10.1; 40% | 11.7; 10% |
+
+So the delay gives up about one round trip on the reads whose follower stalls, and saves nine tenths of the extra calls.
+
 ## Tests
 
 The simulation's reads ask arbitrary nodes before and up to seconds after the leader's response, under every fault, and its checker requires current answers. `TestAdvertise_usesResponseOnlyIfTermReportIsAsExpected`

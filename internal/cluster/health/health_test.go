@@ -105,6 +105,37 @@ func TestDiskProbe_writesItsFile(t *testing.T) {
 	require.Zero(t, probe.GetStall())
 }
 
+// blockHandlers makes the node answer no call.
+func (n *testNode) blockHandlers() {
+	n.config.Network.Mux().InterceptHandlers(func(ctx context.Context, _ uint8, _ any, runHandler func(context.Context) error) error {
+		<-ctx.Done()
+		return runHandler(ctx)
+	})
+}
+
+func TestHedgedRead_Run_avoidsASourceOnlyIfTheNextAnswersSooner(t *testing.T) {
+	nodes := startNodes(t, 3)
+	network := nodes[2].config.Network
+	require.Len(t, getStallsMethod.CallEach(t.Context(), network, []model.NodeID{1, 2}, &empty{}), 2)
+	nodes[0].blockHandlers()
+	source, err := HedgedRead[model.NodeID]{
+		Network: network, Sources: []model.NodeID{1, 3}, AvoidsSlowSource: true,
+		Read: func(ctx context.Context, source model.NodeID) (model.NodeID, error) {
+			if source == 1 {
+				<-ctx.Done()
+			}
+			return source, ctx.Err()
+		},
+	}.Run(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 3, source)
+
+	require.False(t, isSlowerThan(network, 3, 2), "the source is fast")
+	nodes[1].blockHandlers()
+	require.False(t, isSlowerThan(network, 1, 2), "both are slow")
+	require.False(t, isSlowerThan(network, 4, 3), "the source is not connected")
+}
+
 func TestHedgedRead_Run(t *testing.T) {
 	prerequisite.SkipIfShort(t)
 	errFinal := status.Errorf(status.Invalid, "final")

@@ -20,8 +20,12 @@ import (
 // clones, would only double the load.
 const hedgeDelay = 2 * tickInterval
 
+// slowSourceDelay is the age from which a read with AvoidsSlowSource compares its source with the next one, and the
+// least time by which the source must lose.
+const slowSourceDelay = 20 * time.Millisecond
+
 var hedgedReads = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "gitfleet_hedged_reads_total", Help: "Reads of immutable data that were also sent to another node because their source stalled.",
+	Name: "gitfleet_hedged_reads_total", Help: "Reads of immutable data that were also sent to another node because their source stalled or was slow.",
 })
 
 // ErrNoSource is the result of a HedgedRead without sources.
@@ -36,6 +40,8 @@ type HedgedRead[T any] struct {
 	Read func(ctx context.Context, source model.NodeID) (T, error)
 	// IsFinal, if not nil, selects the errors that every source would return.
 	IsFinal func(error) bool
+	// AvoidsSlowSource also starts the next source if that answers a probe much sooner. It suits a read that is cheap to repeat.
+	AvoidsSlowSource bool
 }
 
 // Run returns the first success or final error, and otherwise the errors of all sources. It starts
@@ -65,6 +71,14 @@ func (h HedgedRead[T]) Run(ctx context.Context) (value T, err error) {
 				startNext()
 			}
 		}).Stop()
+		if h.AvoidsSlowSource && len(sources) > 1 {
+			defer time.AfterFunc(slowSourceDelay, func() {
+				if isSlowerThan(h.Network, sources[0], sources[1]) && reading.Err() == nil {
+					hedgedReads.Inc()
+					startNext()
+				}
+			}).Stop()
+		}
 		value, err := h.Read(ctx, sources[0])
 		results <- result{value, err}
 		if err != nil && !h.isFinal(err) && ctx.Err() == nil {
@@ -88,6 +102,23 @@ func (h HedgedRead[T]) Run(ctx context.Context) (value T, err error) {
 }
 
 func (h HedgedRead[T]) isFinal(err error) bool { return h.IsFinal != nil && h.IsFinal(err) }
+
+// isSlowerThan reports whether node needs more than twice as long as other, plus slowSourceDelay, to answer from memory.
+// It is false while node is not connected, because a burst of clones begins with many handshakes.
+func isSlowerThan(network *transport.Network, node, other model.NodeID) bool {
+	start := time.Now()
+	probe, err := getStallsMethod.Start(network.Peer(node), &empty{})
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), hedgeDelay)
+	defer cancel()
+	if _, err := getStallsMethod.Call(ctx, network.Peer(other), &empty{}); err != nil {
+		return false
+	}
+	_, hasEnded := probe.Wait(time.Since(start) + slowSourceDelay)
+	return !hasEnded
+}
 
 // waitForStall returns true once node reports a stall or a fault, or false when ctx ends.
 func waitForStall(ctx context.Context, network *transport.Network, node model.NodeID) bool {

@@ -24,7 +24,7 @@ func (c *Cache) fetchRows(ctx context.Context, extent model.Extent, index int, c
 	if c.isHolder(extent) {
 		nodes = slices.Insert(nodes, 0, c.config.Network.Self())
 	}
-	read := health.HedgedRead[*RowsResponse]{Network: c.config.Network, Sources: nodes, Read: func(ctx context.Context, node model.NodeID) (*RowsResponse, error) {
+	read := health.HedgedRead[*RowsResponse]{Network: c.config.Network, Sources: nodes, AvoidsSlowSource: true, Read: func(ctx context.Context, node model.NodeID) (*RowsResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, filestore.ChunkTimeout)
 		defer cancel()
 		return ReadRows.Call(ctx, c.config.Network.Peer(node), request)

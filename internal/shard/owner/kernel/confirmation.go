@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,8 +11,12 @@ import (
 	"gitfleet/internal/model"
 )
 
-// termListTimeout is how long a confirmation waits for a follower's node before it uses Raft's read rounds instead.
-const termListTimeout = 200 * time.Millisecond
+const (
+	// termListDelay is how long a confirmation waits for a follower's node before it also asks the other followers.
+	termListDelay = 20 * time.Millisecond
+	// termListTimeout is how long it waits for all of them before it uses Raft's read rounds instead.
+	termListTimeout = 200 * time.Millisecond
+)
 
 var listTermsMethod = transport.NewMethod[termListCall, termList](207)
 
@@ -59,70 +62,130 @@ func (n *Node) ConfirmShards(ctx context.Context, host *multiraft.Host, shards [
 	return set, nil
 }
 
+// hasTermVersions is false if a node is late, because ConfirmLeaders can replace that one.
 func (n *Node) hasTermVersions(ctx context.Context, termVersions map[model.NodeID]uint64) bool {
-	calls := map[model.NodeID]*termListCall{}
+	ctx, cancel := context.WithTimeout(ctx, termListDelay)
+	defer cancel()
+	responses := make(chan termListResponse)
 	for node := range termVersions {
-		calls[node] = new(termListCall)
+		go n.listTerms(ctx, node, nil, responses)
 	}
-	return maps.EqualFunc(n.listTerms(ctx, calls), termVersions, func(list *termList, version uint64) bool { return list.Version == version })
+	for range termVersions {
+		select {
+		case response := <-responses:
+			if response.list == nil || response.list.Version != termVersions[response.node] {
+				return false
+			}
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
-// listTerms returns the responses of the nodes that answer in time.
-func (n *Node) listTerms(ctx context.Context, calls map[model.NodeID]*termListCall) map[model.NodeID]*termList {
-	ctx, cancel := context.WithTimeout(ctx, termListTimeout)
-	defer cancel()
-	var group sync.WaitGroup
-	var mutex sync.Mutex
-	lists := map[model.NodeID]*termList{}
-	for node, call := range calls {
-		group.Go(func() {
-			if list, err := listTermsMethod.Call(ctx, n.Config.Network.Peer(node), call); err == nil && len(list.Terms) == len(call.Shards) {
-				mutex.Lock()
-				defer mutex.Unlock()
-				lists[node] = list
-			}
-		})
+// termListResponse has the terms that node has reported for leaders. list is nil if the call has failed.
+type termListResponse struct {
+	node    model.NodeID
+	leaders []*Leader
+	list    *termList
+}
+
+// listTerms sends one value to responses, unless ctx ends first.
+func (n *Node) listTerms(ctx context.Context, node model.NodeID, leaders []*Leader, responses chan<- termListResponse) {
+	call, response := new(termListCall), termListResponse{node: node, leaders: leaders}
+	for _, l := range leaders {
+		call.Shards = append(call.Shards, l.ShardID)
 	}
-	group.Wait()
-	return lists
+	if list, err := listTermsMethod.Call(ctx, n.Config.Network.Peer(node), call); err == nil && len(list.Terms) == len(call.Shards) {
+		response.list = list
+	}
+	select {
+	case responses <- response:
+	case <-ctx.Done():
+	}
 }
 
 // ConfirmLeaders returns once the catalog of each of leaders contains every write that was acknowledged before the
 // call. It fails unless they all still lead. One call to each follower's node collects term reports, which wakes no
-// group. A shard that its report does not confirm needs a read round. If none did, the result has those nodes' term versions.
+// group. A shard that no report confirms needs a read round. If none did, the result can have those nodes' term versions.
 func (n *Node) ConfirmLeaders(ctx context.Context, host *multiraft.Host, leaders []Leader) (map[model.NodeID]uint64, error) {
-	calls, followers := map[model.NodeID]*termListCall{}, make([]model.NodeID, len(leaders))
+	unconfirmed := make(map[*Leader]model.NodeID, len(leaders))
 	for index := range leaders {
-		follower := n.chooseFollower(leaders[index].ShardID)
-		if followers[index] = follower; calls[follower] == nil {
-			calls[follower] = new(termListCall)
-		}
-		calls[follower].Shards = append(calls[follower].Shards, leaders[index].ShardID)
+		unconfirmed[&leaders[index]] = n.Config.Network.Self()
 	}
-	lists, termVersions := n.listTerms(ctx, calls), map[model.NodeID]uint64{}
-	var unconfirmed []*multiraft.Group
-	for index, follower := range followers {
-		var report model.TermReport
-		if list := lists[follower]; list != nil {
-			report, list.Terms = model.TermReport{Node: list.Node, Term: list.Terms[0]}, list.Terms[1:]
-			termVersions[follower] = list.Version
-		}
-		if !leaders[index].Group.IsConfirmedBy(report) {
-			unconfirmed = append(unconfirmed, leaders[index].Group)
-		}
-	}
+	termVersions := n.collectTermReports(ctx, unconfirmed)
 	if len(unconfirmed) > 0 {
-		return nil, host.ConfirmLeaderships(ctx, unconfirmed)
+		groups := make([]*multiraft.Group, 0, len(unconfirmed))
+		for l := range unconfirmed {
+			groups = append(groups, l.Group)
+		}
+		return nil, host.ConfirmLeaderships(ctx, groups)
 	}
 	return termVersions, nil
 }
 
-// chooseFollower returns the next live replica of shard in cyclic order, so that the groups share few calls. Without one it returns this node.
-func (n *Node) chooseFollower(shard model.ShardID) model.NodeID {
+// collectTermReports removes the leaders that a report confirms from unconfirmed, which maps each to the last node that
+// was asked. It returns the term versions of the reporting nodes, or nil if one of them has changed meanwhile.
+func (n *Node) collectTermReports(ctx context.Context, unconfirmed map[*Leader]model.NodeID) map[model.NodeID]uint64 {
+	ctx, cancel := context.WithTimeout(ctx, termListTimeout)
+	defer cancel()
+	responses, pendingCount := make(chan termListResponse), 0
+	askNextFollowers := func() {
+		leadersByNode := map[model.NodeID][]*Leader{}
+		for l, previous := range unconfirmed {
+			follower := n.chooseFollower(l.ShardID, previous)
+			unconfirmed[l], leadersByNode[follower] = follower, append(leadersByNode[follower], l)
+		}
+		for node, leaders := range leadersByNode {
+			pendingCount++
+			go n.listTerms(ctx, node, leaders, responses)
+		}
+	}
+	askNextFollowers()
+	askOtherFollowers := sync.OnceFunc(askNextFollowers)
+	timer := time.NewTimer(termListDelay)
+	defer timer.Stop()
+	termVersions, hasChanged := map[model.NodeID]uint64{}, false
+	for len(unconfirmed) > 0 && pendingCount > 0 {
+		select {
+		case response := <-responses:
+			if response.removeConfirmed(unconfirmed) {
+				earlier, found := termVersions[response.node]
+				termVersions[response.node], hasChanged = response.list.Version, hasChanged || found && earlier != response.list.Version
+			}
+			if pendingCount--; pendingCount == 0 {
+				askOtherFollowers()
+			}
+		case <-timer.C:
+			askOtherFollowers()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	if hasChanged {
+		return nil
+	}
+	return termVersions
+}
+
+// removeConfirmed reports whether it has removed a leader from unconfirmed.
+func (r *termListResponse) removeConfirmed(unconfirmed map[*Leader]model.NodeID) bool {
+	count := len(unconfirmed)
+	for index, l := range r.leaders {
+		if r.list != nil && l.Group.IsConfirmedBy(model.TermReport{Node: r.list.Node, Term: r.list.Terms[index]}) {
+			delete(unconfirmed, l)
+		}
+	}
+	return len(unconfirmed) < count
+}
+
+// chooseFollower returns the live follower of shard after previous in cyclic order, so that the groups share few
+// calls. Without one it returns this node.
+func (n *Node) chooseFollower(shard model.ShardID, previous model.NodeID) model.NodeID {
 	self, liveNodes := n.Config.Network.Self(), n.Config.Directory.ListLiveNodes()
 	follower := self
 	for _, node := range n.Config.Directory.GetReplicas(shard) {
-		if _, isLive := slices.BinarySearch(liveNodes, node); isLive && node != self && (follower == self || node-self < follower-self) {
+		if _, isLive := slices.BinarySearch(liveNodes, node); isLive && node != self && node != previous && (follower == self || node-previous < follower-previous) {
 			follower = node
 		}
 	}
