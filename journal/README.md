@@ -160,6 +160,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Rolling upgrades only from the previous release](design/upgrade-policy.md)
 - [Delta cycles and the protocol version](design/valid-packs.md)
 - [Old extent files are verified against their records, and old tokens end with their cluster](design/verifying-old-extent-files.md)
+- [Other waits for one particular peer](design/waits-for-one-peer.md)
 - [Slots that bind only while the processors are busy](design/work-conserving-slots.md)
 - [Worker CPU in the main job](design/worker-cpu.md)
 - [Memory of workers and of a node](design/worker-memory.md)

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,7 +21,7 @@ import (
 const (
 	// After termReportTimeout without a report from either follower, the router repeats the read, and the leader confirms it.
 	termReportTimeout = 250 * time.Millisecond
-	// uselessReportWait is the wait that is recorded for a follower whose report does not count.
+	// uselessReportWait is the wait that is recorded for a first follower that has not confirmed the read.
 	uselessReportWait = 25 * time.Millisecond
 )
 
@@ -38,25 +37,18 @@ type conditionalRead[R any] func(leader transport.Endpoint, options shardapi.Rea
 func readWithTermReport[R any](ctx context.Context, r *Router, target *shardapi.Target, read conditionalRead[R]) (response *R, err error) {
 	var shard model.ShardID
 	var reporter model.NodeID
-	var pending, extra pendingReport
+	var pending pendingReport
 	var condition model.ReadCondition
 	err = r.tryLeader(ctx, target.FindShard, func(id model.ShardID, leader model.NodeID) (err error) {
 		shard = id
 		reporter, pending = r.requestFirstReport(shard, leader)
-		if extra = (pendingReport{}); variant == "both" && reporter != r.network.Self() {
-			for _, node := range r.selectReporters(shard, leader, time.Now()) {
-				if node != reporter {
-					extra = r.requestReport(shard, node)
-				}
-			}
-		}
 		var metadata model.ReadMetadata
 		response, metadata, err = read(r.network.Peer(leader), shardapi.ReadOptions{ChecksCondition: !pending.IsZero(), LeaderCursor: r.getLeaderCursor(leader)})
 		condition = metadata.Condition
 		r.applyLeaderChanges(leader, metadata.Leaders)
 		return err
 	})
-	if err != nil || condition.Term == 0 || r.checkCondition(ctx, shard, condition, reporter, pending, extra) {
+	if err != nil || condition.Term == 0 || r.checkCondition(ctx, shard, condition, reporter, pending) {
 		return response, err
 	}
 	retryCounter.WithLabelValues("witness").Inc()
@@ -88,7 +80,7 @@ func (r *Router) requestFirstReport(shard model.ShardID, leader model.NodeID) (r
 }
 
 // checkCondition reports whether a follower meets condition. pending is the call of reporter.
-func (r *Router) checkCondition(ctx context.Context, shard model.ShardID, condition model.ReadCondition, reporter model.NodeID, pending, extra pendingReport) bool {
+func (r *Router) checkCondition(ctx context.Context, shard model.ShardID, condition model.ReadCondition, reporter model.NodeID, pending pendingReport) bool {
 	start, minWait := time.Now(), uselessReportWait
 	defer func() {
 		timeline.RecordStage(ctx, "confirm", start)
@@ -101,13 +93,8 @@ func (r *Router) checkCondition(ctx context.Context, shard model.ShardID, condit
 		}
 		return isMet
 	}
-	if !extra.IsZero() {
-		if report, _ := transport.WaitForEither(&pending, &extra, r.reportTimeout); report != nil && condition.IsMetBy(*report) {
-			minWait = 0
-			return true
-		}
-	} else if condition.HasFollower(reporter) {
-		report, hasEnded := pending.Wait(r.getDelay())
+	if condition.HasFollower(reporter) {
+		report, hasEnded := pending.Wait(r.reportDelay.Get())
 		r.reportDelay.RecordResponse(!hasEnded)
 		if isConfirmedBy(report) {
 			return true
@@ -131,13 +118,4 @@ func (r *Router) checkCondition(ctx context.Context, shard model.ShardID, condit
 			return true
 		}
 	}
-}
-
-var variant = os.Getenv("HEDGE")
-
-func (r *Router) getDelay() time.Duration {
-	if variant == "never" {
-		return time.Second
-	}
-	return r.reportDelay.Get()
 }
