@@ -109,7 +109,8 @@ spec:
             failureThreshold: 6
           readinessProbe:
             httpGet: {path: /readyz, port: monitor}
-            periodSeconds: 2
+            periodSeconds: 1
+            failureThreshold: 2
             timeoutSeconds: 5
           securityContext:
             allowPrivilegeEscalation: false

@@ -144,6 +144,7 @@ func (s *SlowNode) printPhases(rate float64, phases []*slowNodePhase, result *re
 		printRow("all", all, fmt.Sprintf("%.0f", phase.counters))
 		if phase.isSlow {
 			printRow("healthy", &phase.other, "")
+			printRow("slow", &phase.slowed, "")
 		}
 	}
 	table.Flush()

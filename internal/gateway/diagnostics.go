@@ -42,7 +42,7 @@ func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Reques
 		return
 	}
 	if s.config.Cluster.IsWithdrawn() {
-		writeJSONError(writer, status.Errorf(status.Unavailable, "this node is much slower than its peers, and overloaded"))
+		writeJSONError(writer, status.Errorf(status.Unavailable, "this node is much slower than its peers"))
 		return
 	}
 	serveHealth(writer, request)

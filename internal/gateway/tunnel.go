@@ -79,7 +79,7 @@ func (n tunnelNode) GetStatus() *tunnel.NodeStatus {
 	config := &n.config
 	return &tunnel.NodeStatus{
 		ClusterID: config.Cluster.GetClusterID(), ShardCount: config.Directory.GetShardCount(), URL: config.Cluster.GetNodeURL(config.Network.Self()),
-		IsReady:  config.getFault() == nil && config.Cluster.IsReady(),
+		IsReady: config.getFault() == nil && config.Cluster.IsReady(), IsWithdrawn: n.IsWithdrawn(),
 		PeerURLs: n.sampleURLs(config.Directory.ListLiveNodes(), announcedPeerCount), SilentURLs: n.sampleURLs(config.Cluster.ListSilentNodes(), announcedSilentCount),
 	}
 }
@@ -101,5 +101,6 @@ func (n tunnelNode) FindRoute(shard model.ShardID) (ownerURL string, baseIndex u
 	return ownerURL, baseIndex
 }
 
+func (n tunnelNode) IsWithdrawn() bool          { return n.config.Cluster.IsWithdrawn() }
 func (n tunnelNode) GetRecoveryID() string      { return n.config.Cluster.GetRecoveryID() }
 func (n tunnelNode) HasRecovery(id string) bool { return n.config.Cluster.HasRecovery(id) }

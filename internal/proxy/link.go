@@ -65,6 +65,8 @@ type link struct {
 	shardCount int
 	// isReady is the node's last answer to a probe.
 	isReady atomic.Bool
+	// isWithdrawn is set if the node's last response said that it is much slower than its peers.
+	isWithdrawn atomic.Bool
 	// isRetired keeps new requests away. The monitor closes the link after the running ones.
 	isRetired atomic.Bool
 	isProbing atomic.Bool
@@ -108,7 +110,7 @@ func (p *pool) addLink(added *link, status *tunnel.NodeStatus) {
 	if target.link != nil {
 		target.link.isRetired.Store(true)
 	}
-	if target.link, target.dialTimeout = added, minDialTimeout; status.IsReady {
+	if target.link, target.dialTimeout = added, minDialTimeout; status.IsReady && !status.IsWithdrawn {
 		target.backoff.Reset()
 	}
 	p.links, p.shardCount = append(p.links, added), status.ShardCount
@@ -141,6 +143,7 @@ func (p *pool) dialPeer(ctx context.Context, target *peer) (*link, *tunnel.NodeS
 	}
 	dialed := &link{Conn: conn, peer: target, nodeURL: status.URL, shardCount: status.ShardCount}
 	dialed.isReady.Store(status.IsReady)
+	dialed.isWithdrawn.Store(status.IsWithdrawn)
 	return dialed, status, nil
 }
 

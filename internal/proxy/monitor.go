@@ -16,7 +16,7 @@ const (
 	monitorInterval = 500 * time.Millisecond
 	// A node that sends nothing for probeTimeout after a probe is paused or cut off.
 	probeTimeout = 2 * time.Second
-	// Every pollInterval the proxy probes a connected node and the unready ones, and surveys a seed and another peer.
+	// Every pollInterval the proxy probes a connected node and the unready or withdrawn ones, and surveys a seed and another peer.
 	pollInterval      = 5 * time.Second
 	streamIdleTimeout = time.Minute
 	linkIdleTimeout   = 5 * time.Minute
@@ -70,7 +70,7 @@ func (p *pool) checkLinks(isPoll bool) {
 		if activity.IdleTime > linkIdleTimeout && !l.peer.isSeed {
 			l.isRetired.Store(true)
 		}
-		if activity.LongestWait >= monitorInterval || l == polled || hasNewRecovery || isPoll && !l.isReady.Load() {
+		if activity.LongestWait >= monitorInterval || l == polled || hasNewRecovery || isPoll && (!l.isReady.Load() || l.isWithdrawn.Load()) {
 			p.startProbe(l)
 		}
 		return false
@@ -96,6 +96,7 @@ func (p *pool) startProbe(l *link) {
 			p.mutex.Lock()
 			p.recordPeers(status)
 			p.mutex.Unlock()
+			l.isWithdrawn.Store(status.IsWithdrawn)
 			if wasReady := l.isReady.Swap(status.IsReady); wasReady && !status.IsReady {
 				l.CancelMovable() // A node that is cut off from its peers would fail them much later.
 			}

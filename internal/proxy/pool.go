@@ -90,7 +90,8 @@ func (p *pool) stop() {
 }
 
 // selectLink returns a connection for a request to the repository name, which may be empty. It prefers the owner,
-// and then any ready node other than avoided. It waits for a dial only if there is none.
+// and then any ready node other than avoided. It waits for a dial only if there is none. A withdrawn node comes last
+// of those even if it is the presumed owner, because it is about to transfer its shards, and would be slow to say so.
 func (p *pool) selectLink(ctx context.Context, name string, avoided *link) (*link, error) {
 	select {
 	case <-p.started:
@@ -98,20 +99,20 @@ func (p *pool) selectLink(ctx context.Context, name string, avoided *link) (*lin
 		return nil, ctx.Err()
 	}
 	isPreferred := func(l *link) bool { return l != nil && l != avoided && l.isReady.Load() && l.isUsable() }
+	isFast := func(l *link) bool { return isPreferred(l) && !l.isWithdrawn.Load() }
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if route := p.routes[p.findShard(name)]; route != nil && route.owner != nil {
-		if owner := route.owner; isPreferred(owner.link) {
+		if owner := route.owner; isFast(owner.link) {
 			return owner.link, nil
 		} else if !owner.isConnected() && len(p.links)+p.dialCount < maxLinkCount {
 			p.startDial(owner)
 		}
 	}
-	selected := p.findLink(isPreferred)
-	if selected != nil {
+	if selected := p.findLink(isFast); selected != nil {
 		return selected, nil
 	}
-	candidates := p.dialFallbacks()
+	selected, candidates := p.findLink(isPreferred), p.dialFallbacks()
 	for selected == nil && ctx.Err() == nil && slices.ContainsFunc(candidates, func(candidate *peer) bool { return candidate.isDialing }) {
 		p.waitForDial(ctx)
 		selected = p.findLink(isPreferred)
@@ -180,6 +181,7 @@ func (p *pool) getBaseIndex(shard model.ShardID) uint64 {
 
 // updateRoute records head, which the node of link has sent for a request to shard.
 func (p *pool) updateRoute(shard model.ShardID, link *link, head *tunnel.ResponseHead) {
+	link.isWithdrawn.Store(head.IsWithdrawn)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current := p.routes[shard]

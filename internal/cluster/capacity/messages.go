@@ -13,7 +13,7 @@ import (
 // probeMethod, from cluster version 5, exchanges the reports of two nodes.
 var probeMethod = transport.NewMethod[report, report](197).WithTimeout(reportLifetime)
 
-// report is the state of Node after its last step.
+// report is the state of Node after its last check or step.
 type report struct {
 	Node  model.NodeID  `msg:"n"`
 	Delay time.Duration `msg:"d"`
@@ -21,4 +21,8 @@ type report struct {
 	RequestRate float64 `msg:"r"`
 	// LeaderShare is between 0 and 1.
 	LeaderShare float64 `msg:"s"`
+	// IsWithdrawn is set while Node asks load balancers and proxies to avoid it.
+	IsWithdrawn bool `msg:"w"`
+	// age is the time since the report was received.
+	age time.Duration `msg:"-"`
 }

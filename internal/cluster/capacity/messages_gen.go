@@ -11,9 +11,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "n"
-	o = append(o, 0x84, 0xa1, 0x6e)
+	o = append(o, 0x85, 0xa1, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Node))
 	// string "d"
 	o = append(o, 0xa1, 0x64)
@@ -24,6 +24,9 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "s"
 	o = append(o, 0xa1, 0x73)
 	o = msgp.AppendFloat64(o, z.LeaderShare)
+	// string "w"
+	o = append(o, 0xa1, 0x77)
+	o = msgp.AppendBool(o, z.IsWithdrawn)
 	return
 }
 
@@ -73,6 +76,12 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LeaderShare")
 				return
 			}
+		case "w":
+			z.IsWithdrawn, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsWithdrawn")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -87,6 +96,6 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.DurationSize + 2 + msgp.Float64Size + 2 + msgp.Float64Size
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.DurationSize + 2 + msgp.Float64Size + 2 + msgp.Float64Size + 2 + msgp.BoolSize
 	return
 }

@@ -19,7 +19,7 @@ import (
 const (
 	// meanProbeInterval separates two samples. Each sample probes peersPerSample peers and takes the
 	// first response, so it has the delay of this node but rarely that of a slow peer.
-	meanProbeInterval = 100 * time.Millisecond
+	meanProbeInterval = checkInterval / 3
 	peersPerSample    = 2
 	// timerResolution is how late a timer fires in an idle process.
 	timerResolution = time.Millisecond
@@ -30,6 +30,9 @@ const (
 var (
 	delayGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "gitfleet_node_queue_delay_seconds", Help: "Time for which messages wait at this node. It is measured only under load.",
+	})
+	withdrawnGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_node_withdrawn", Help: "1 while this node is unready because it is much slower than its peers.",
 	})
 	shareGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "gitfleet_node_leader_share", Help: "Fraction of its leaderships that this node accepts. It is below 1 while the node is slower than its peers.",
@@ -43,8 +46,6 @@ type Config struct {
 	ListPeers func() []model.NodeID
 	// TakeRequestCounts returns the requests of each shard since its last call.
 	TakeRequestCounts func() map[model.ShardID]int
-	// IsRefusing reports whether the gateway refuses new operations for overload.
-	IsRefusing func() bool
 	// ReleaseLeaderships follows each step that leaves the share below 1. It calls SelectSuccessor, and must not block.
 	ReleaseLeaderships func(context.Context)
 }
@@ -53,13 +54,32 @@ type Config struct {
 type Monitor struct {
 	config Config
 	probes sync.WaitGroup
+	// probeCount selects the next peer. Only Run uses it.
+	probeCount int
+	// isWithdrawn repeats that of policy, because each response to a proxy reads it.
+	isWithdrawn atomic.Bool
 
 	mutex  sync.Mutex
 	policy *policy
 	peers  map[model.NodeID]*peerState
-	// delaySum and sampleCount describe the samples of the current step.
-	delaySum    time.Duration
-	sampleCount int
+	// checkSamples and stepSamples are those since the last check and step.
+	checkSamples, stepSamples samples
+}
+
+type samples struct {
+	sum   time.Duration
+	count int
+}
+
+func (s *samples) add(delay time.Duration) { s.sum, s.count = s.sum+delay, s.count+1 }
+
+// takeMean removes the samples. It returns fallback if there are none.
+func (s *samples) takeMean(fallback time.Duration) time.Duration {
+	taken := *s
+	if *s = (samples{}); taken.count == 0 {
+		return fallback
+	}
+	return taken.sum / time.Duration(taken.count)
 }
 
 type peerState struct {
@@ -85,30 +105,43 @@ func NewMonitor(config Config) *Monitor {
 func (m *Monitor) Run(ctx context.Context) {
 	defer m.probes.Wait()
 	var peers []model.NodeID
-	for probeCount, needsProbes, stepStart := 0, false, time.Now(); ; {
+	for needsProbes, stepStart := false, time.Now(); ; {
 		stepEnd := time.Now().Add(wait.GetAlignedDelay(stepInterval))
-		// Random intervals keep the samples out of phase with periodic work.
-		for due := time.Now().Add(rand.N(meanProbeInterval)); needsProbes && due.Before(stepEnd); due = due.Add(rand.N(2 * meanProbeInterval)) {
-			if !wait.Sleep(ctx, time.Until(due)) {
+		for needsProbes && time.Until(stepEnd) > checkInterval/2 {
+			if !m.sampleDelay(ctx, peers, wait.GetAlignedDelay(checkInterval)) {
 				return
 			}
-			hasSample := new(atomic.Bool)
-			for range min(peersPerSample, len(peers)) {
-				peer, lateness := peers[probeCount%len(peers)], max(time.Since(due)-timerResolution, 0)
-				probeCount++
-				m.probes.Go(func() { m.probePeer(ctx, peer, lateness, hasSample) })
-			}
+			m.runCheck(peers)
 		}
 		if !wait.Sleep(ctx, time.Until(stepEnd)) {
 			return
 		}
 		peers = m.config.ListPeers()
 		own, isLoaded := m.runStep(time.Since(stepStart), peers)
-		stepStart, needsProbes = time.Now(), isLoaded || own.RequestRate >= minRequestRate || own.LeaderShare < 1
+		stepStart, needsProbes = time.Now(), isLoaded || own.RequestRate >= minRequestRate || own.LeaderShare < 1 || own.IsWithdrawn
 		if own.LeaderShare < 1 {
 			m.config.ReleaseLeaderships(ctx)
 		}
 	}
+}
+
+// sampleDelay sends probes for duration, and reports whether ctx is still active.
+func (m *Monitor) sampleDelay(ctx context.Context, peers []model.NodeID, duration time.Duration) bool {
+	start := time.Now()
+	// Random offsets keep the samples out of phase with periodic work.
+	for offset := time.Duration(0); offset+meanProbeInterval/2 < duration; offset += meanProbeInterval {
+		due := start.Add(offset + rand.N(meanProbeInterval))
+		if !wait.Sleep(ctx, time.Until(due)) {
+			return false
+		}
+		hasSample := new(atomic.Bool)
+		for range min(peersPerSample, len(peers)) {
+			peer, lateness := peers[m.probeCount%len(peers)], max(time.Since(due)-timerResolution, 0)
+			m.probeCount++
+			m.probes.Go(func() { m.probePeer(ctx, peer, lateness, hasSample) })
+		}
+	}
+	return wait.Sleep(ctx, duration-time.Since(start))
 }
 
 // probePeer records no sample for a failed call. Package health and Raft handle failures.
@@ -129,8 +162,9 @@ func (m *Monitor) probePeer(ctx context.Context, peer model.NodeID, lateness tim
 		state.minRoundTrip = roundTrip
 	}
 	if !hasSample.Swap(true) {
-		m.delaySum += lateness + roundTrip - state.minRoundTrip
-		m.sampleCount++
+		delay := lateness + roundTrip - state.minRoundTrip
+		m.checkSamples.add(delay)
+		m.stepSamples.add(delay)
 	}
 }
 
@@ -153,6 +187,7 @@ func (m *Monitor) listReports(nodes ...model.NodeID) []report {
 			reports[index] = m.policy.own
 		} else if state != nil && time.Since(state.receivedAt) < reportLifetime {
 			reports[index] = state.report
+			reports[index].age = time.Since(state.receivedAt)
 		} else {
 			reports[index] = report{Node: node, Delay: unknownDelay, LeaderShare: 1}
 		}
@@ -160,28 +195,37 @@ func (m *Monitor) listReports(nodes ...model.NodeID) []report {
 	return reports
 }
 
+func (m *Monitor) runCheck(peers []model.NodeID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	p := m.policy
+	delay := m.checkSamples.takeMean(checkInterval) // Without a response, the probes have waited about that long.
+	p.runCheck(delay, m.listReports(peers...))
+	if wasWithdrawn := m.isWithdrawn.Swap(p.own.IsWithdrawn); p.own.IsWithdrawn && !wasWithdrawn {
+		slog.Warn("node is much slower than its peers, and is unready", "queue_delay", delay)
+		withdrawnGauge.Set(1)
+	} else if wasWithdrawn && !p.own.IsWithdrawn {
+		slog.Info("node accepts clients again", "queue_delay", delay)
+		withdrawnGauge.Set(0)
+	}
+}
+
 func (m *Monitor) runStep(elapsed time.Duration, peers []model.NodeID) (own report, isLoaded bool) {
 	requestCounts := m.config.TakeRequestCounts()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	p, previous, wasWithdrawn := m.policy, m.policy.own, m.policy.withdrawal.isActive
-	var delay time.Duration
-	if m.sampleCount > 0 {
-		delay = m.delaySum / time.Duration(m.sampleCount)
-	} else if p.isLoaded { // The responses are still on their way.
-		delay = p.medianDelay
+	p, previous := m.policy, m.policy.own
+	var fallback time.Duration
+	if p.isLoaded { // The responses are still on their way.
+		fallback = p.medianDelay
 	}
-	m.delaySum, m.sampleCount = 0, 0
-	p.runStep(delay, elapsed, requestCounts, m.config.IsRefusing(), m.listReports(peers...))
+	p.runStep(m.stepSamples.takeMean(fallback), elapsed, requestCounts, m.listReports(peers...))
 	delayGauge.Set(p.medianDelay.Seconds())
 	shareGauge.Set(p.own.LeaderShare)
 	if previous.LeaderShare == 1 && p.own.LeaderShare < 1 {
 		slog.Warn("node is slower than its peers, and transfers leaderships", "queue_delay", p.medianDelay, "threshold", p.slowDelay)
 	} else if previous.LeaderShare < 1 && p.own.LeaderShare == 1 {
 		slog.Info("node accepts all its leaderships again")
-	}
-	if !wasWithdrawn && p.withdrawal.isActive {
-		slog.Warn("node is too slow for its clients, and is unready", "duration", time.Duration(p.withdrawal.stepCount)*stepInterval)
 	}
 	return p.own, p.isLoaded
 }
@@ -193,12 +237,8 @@ func (m *Monitor) AcceptsLeadership(node model.NodeID, shard model.ShardID) bool
 	return m.listReports(node)[0].acceptsShard(shard)
 }
 
-// IsWithdrawn reports whether load balancers should send this node's clients to its peers.
-func (m *Monitor) IsWithdrawn() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.policy.withdrawal.isActive
-}
+// IsWithdrawn reports whether load balancers and proxies should send this node's clients to its peers.
+func (m *Monitor) IsWithdrawn() bool { return m.isWithdrawn.Load() }
 
 // SelectSuccessor returns the one of replicas that should lead shard instead of this node, or 0.
 func (m *Monitor) SelectSuccessor(shard model.ShardID, replicas []model.NodeID) model.NodeID {

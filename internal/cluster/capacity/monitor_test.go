@@ -36,7 +36,6 @@ func TestMonitor_releasesLeadershipsWhileRoundTripsAreLong(t *testing.T) {
 		Network:           cluster.StartNetwork(t, self),
 		ListPeers:         func() []model.NodeID { return []model.NodeID{peer} },
 		TakeRequestCounts: func() map[model.ShardID]int { return map[model.ShardID]int{shard: 10_000} },
-		IsRefusing:        func() bool { return true },
 		ReleaseLeaderships: func(context.Context) {
 			successor.Store(uint64(monitor.SelectSuccessor(shard, []model.NodeID{self, peer})))
 		},
@@ -58,6 +57,7 @@ func TestMonitor_releasesLeadershipsWhileRoundTripsAreLong(t *testing.T) {
 	})
 	isDelayed.Store(true)
 	waitUntil(func() bool { return successor.Load() == peer && lastReceived.Load().LeaderShare == 0 })
+	require.False(t, monitor.IsWithdrawn(), "one of two nodes")
 	require.False(t, monitor.AcceptsLeadership(self, shard))
 	require.True(t, monitor.AcceptsLeadership(peer, shard))
 	isLoaded.Store(false)

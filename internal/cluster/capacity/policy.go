@@ -1,9 +1,10 @@
-// Package capacity decides which leaderships a node that is slower than its peers gives up.
+// Package capacity decides when a node that is slower than its peers gives up its clients, and which of its leaderships.
 //
 // The signal is a node's queue delay: the time for which a message waits at it, whatever withholds the
-// processors. Each node has a leader share, and accepts the shards whose rank is below it. The share
-// falls while the delay is far above that of most peers, and rises slowly once it is not. This is only a
-// preference, on which no safety rule depends. See journal/design/slow-nodes.md.
+// processors. A node whose delay is far above that of most peers withdraws from its clients within half a
+// second. It also has a leader share, and accepts the shards whose rank is below it. The share falls if
+// the delay lasts for seconds, and rises slowly afterwards. Both are only preferences, on which no safety
+// rule depends. See journal/design/slow-nodes.md.
 package capacity
 
 import (
@@ -17,10 +18,10 @@ import (
 
 const (
 	stepInterval = 2 * wait.IdlePeriod
-	// The delay of a node is the median of the means of delayWindowSteps steps, so a stall of a second does not count.
-	delayWindowSteps = 5
+	// The delay of a node is the median of the means of delayWindowSteps steps, so up to 2.4 s of a stall and its backlog do not count.
+	delayWindowSteps = 9
 	// A node is slow above baseSlowDelay plus peerDelayFactor times the median of its peers.
-	// It has spare capacity below half of that.
+	// It has spare capacity below half of that, and is slow without any while it is withdrawn.
 	baseSlowDelay   = 3 * time.Millisecond
 	peerDelayFactor = 3
 	// Below minRequestRate requests a second at the median peer, leaderships are not what makes a node slow.
@@ -40,10 +41,12 @@ const (
 	// A node leads the system shard only from minSystemShardShare. That shard has few requests and each of its
 	// elections restarts the grace periods, so it leaves only a node that is too slow to process the reports.
 	minSystemShardShare = 0.5
-	// The share does not rise for a hold after a decrease. The hold doubles whenever a rise ends in
-	// another decrease, and is minHoldSteps again after twice maxHoldSteps without one.
-	minHoldSteps = 16
-	maxHoldSteps = 512
+	// The share does not rise for a hold after a decrease or a withdrawal. The hold doubles whenever a rise ends in
+	// another decrease, and is minHoldSteps again once the share has been 1 for holdResetSteps. Otherwise
+	// unrelated stalls would leave most nodes in a long hold, and a slow one without a successor.
+	minHoldSteps   = 16
+	maxHoldSteps   = 512
+	holdResetSteps = 32
 )
 
 // unknownDelay is that of a peer without a recent report.
@@ -64,23 +67,26 @@ type policy struct {
 	assignedRates map[model.NodeID]float64
 	shardRates    map[model.ShardID]float64
 
-	step, lastDecreaseStep, holdSteps int
-	withdrawal                        withdrawal
-	hasRisen                          bool
+	step, holdStartStep, holdSteps int
+	// fullShareCount counts the successive steps with a share of 1.
+	fullShareCount int
+	withdrawal     withdrawal
+	hasRisen       bool
 }
 
 func newPolicy(self model.NodeID) *policy {
 	return &policy{
 		own: report{Node: self, LeaderShare: 1}, delays: make([]time.Duration, delayWindowSteps),
-		shardRates: map[model.ShardID]float64{}, assignedRates: map[model.NodeID]float64{}, lastDecreaseStep: math.MinInt32,
+		shardRates: map[model.ShardID]float64{}, assignedRates: map[model.NodeID]float64{}, holdSteps: minHoldSteps,
 	}
 }
 
 // runStep takes the mean delay and the requests of the last elapsed time, and a report for each peer.
-func (p *policy) runStep(delay, elapsed time.Duration, requestCounts map[model.ShardID]int, isRefusing bool, peers []report) {
+func (p *policy) runStep(delay, elapsed time.Duration, requestCounts map[model.ShardID]int, peers []report) {
+	previousDelay := p.delays[p.step%delayWindowSteps]
 	p.step++
 	p.delays[p.step%delayWindowSteps] = delay
-	// Reports are up to three steps old. When all nodes become slow together, each must have heard that
+	// Reports are up to two steps old. When all nodes become slow together, each must have heard that
 	// of the others before it believes it of itself.
 	previousMedian := p.medianDelay
 	p.medianDelay = findMedian(slices.Clone(p.delays))
@@ -93,25 +99,29 @@ func (p *policy) runStep(delay, elapsed time.Duration, requestCounts map[model.S
 	}
 	peerDelay, peerRate := findMedian(peerDelays), findMedian(peerRates)
 	p.slowDelay, p.hotRate, p.isLoaded = baseSlowDelay+peerDelayFactor*peerDelay, hotShardFraction*peerRate, peerRate >= minRequestRate
-	lasting := min(delay, p.medianDelay, previousMedian)
-	p.updateWithdrawal(isRefusing && lasting > p.slowDelay, peerDelay, peers)
+	lasting := min(delay, previousDelay, previousMedian) // The median alone stays high after the cause has ended.
+	maxDelay := p.slowDelay
+	if p.own.IsWithdrawn { // Clients return before leaderships.
+		maxDelay, p.holdStartStep = p.slowDelay/2, p.step
+	}
 	switch {
 	case !p.isLoaded:
 		p.own.LeaderShare = min(p.own.LeaderShare+idleIncrease, 1)
-	case lasting > p.slowDelay:
-		p.decreaseShare(min(minDecrease*lasting.Seconds()/p.slowDelay.Seconds(), maxDecrease))
-	case p.hasSpareCapacity(p.own) && p.step-p.lastDecreaseStep > p.holdSteps:
+	case lasting > maxDelay:
+		p.decreaseShare(min(minDecrease*lasting.Seconds()/maxDelay.Seconds(), maxDecrease))
+	case p.hasSpareCapacity(p.own) && p.step-p.holdStartStep > p.holdSteps && p.own.LeaderShare < 1:
 		p.own.LeaderShare, p.hasRisen = min(p.own.LeaderShare+loadedIncrease, 1), true
+	}
+	if p.fullShareCount = extendStreak(p.fullShareCount, p.own.LeaderShare == 1); p.fullShareCount > holdResetSteps {
+		p.holdSteps, p.hasRisen = minHoldSteps, false
 	}
 }
 
 func (p *policy) decreaseShare(amount float64) {
-	if p.step-p.lastDecreaseStep > 2*maxHoldSteps {
-		p.holdSteps = minHoldSteps
-	} else if p.hasRisen {
+	if p.hasRisen {
 		p.holdSteps = min(2*p.holdSteps, maxHoldSteps)
 	}
-	p.own.LeaderShare, p.lastDecreaseStep, p.hasRisen = max(p.own.LeaderShare-amount, 0), p.step, false
+	p.own.LeaderShare, p.holdStartStep, p.hasRisen = max(p.own.LeaderShare-amount, 0), p.step, false
 }
 
 func (p *policy) updateRates(elapsed time.Duration, requestCounts map[model.ShardID]int) {

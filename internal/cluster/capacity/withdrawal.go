@@ -1,45 +1,119 @@
 package capacity
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// A node that has given up its leaderships, is still slow and refuses clients withdraws: it asks load
-// balancers to avoid it. Only their traffic shows whether it has recovered, so a withdrawal ends by itself.
+// A node that is much slower than its peers withdraws: it asks load balancers and proxies to avoid it. That costs
+// nothing and is undone as quickly, so it needs far less evidence than the transfer of leaderships, and precedes it.
 
 const (
-	// A withdrawal lasts twice as long as the previous one, or minHoldSteps after twice maxWithdrawalSteps without one.
-	maxWithdrawalSteps = 128
-	// A node withdraws only while at most one in nodesPerWithdrawal of itself and its peers is silent or has a share below 1.
-	// Every withdrawn node has had such a share for several steps, so two cannot decide unknown to each other.
+	checksPerStep = 4
+	checkInterval = stepInterval / checksPerStep
+	// A node withdraws after minSlowChecks successive delays above baseWithdrawalDelay plus peerDelayFactor times the median of its peers.
+	minSlowChecks       = 3
+	baseWithdrawalDelay = 10 * time.Millisecond
+	// It returns after minRecoveredChecks in which its delay exceeds that of its peers, which serve its clients, by at most recoveryMargin.
+	minRecoveredChecks = 8
+	recoveryMargin     = time.Millisecond
+	// Not every cause shows without clients. So a withdrawal within relapseChecks of the previous one lasts at least holdFactor times as long.
+	relapseChecks = 64
+	holdFactor    = 4
+	// So that a rolling update proceeds, a withdrawal ends after maxWithdrawalChecks in any case, and the node stays ready for
+	// minReadyChecks. After longReadyPeriod such withdrawals in a row it outlasts the minReadySeconds of deploy/kubernetes.yaml.
+	maxWithdrawalChecks = 512
+	minReadyChecks      = 8
+	longReadyChecks     = 240
+	longReadyPeriod     = 8
+	// At most one in nodesPerWithdrawal of a node and its peers is withdrawn or silent.
 	nodesPerWithdrawal = 3
 )
 
-// withdrawal is the current or the last one.
+// withdrawal describes the current or the last one. report.IsWithdrawn tells which.
 type withdrawal struct {
-	isActive           bool
-	endStep, stepCount int
-	// maxPeerDelay is the median delay at which the peers are no better off than this node was.
-	maxPeerDelay time.Duration
+	check, startCheck, endCheck, holdChecks int
+	// delays are those of the last checks.
+	delays [minSlowChecks]time.Duration
+	// slowCount and recoveredCount count the successive checks that speak for a withdrawal, and for its end.
+	slowCount, recoveredCount int
+	// expiredCount counts the successive withdrawals that have lasted for maxWithdrawalChecks.
+	expiredCount int
+	// worstDelay is the highest delay that has lasted for minSlowChecks during the withdrawal.
+	worstDelay time.Duration
 }
 
-// updateWithdrawal precedes the change of the share. needsRelief is set if the node is slow and refuses clients.
-func (p *policy) updateWithdrawal(needsRelief bool, peerDelay time.Duration, peers []report) {
-	w, absentCount := &p.withdrawal, 1
+// runCheck takes the mean delay of the last checkInterval, and a report for each peer.
+func (p *policy) runCheck(delay time.Duration, peers []report) {
+	w := &p.withdrawal
+	w.check++
+	w.delays[w.check%minSlowChecks], p.own.Delay = delay, max(delay, p.medianDelay)
+	lasting, peerDelay := slices.Min(w.delays[:]), findServingDelay(peers, reportLifetime)
+	w.slowCount = extendStreak(w.slowCount, p.isLoaded && isTooSlowToServe(delay, peerDelay))
+	if !p.own.IsWithdrawn {
+		// Two nodes can decide before they hear of each other's decision, but each knows the other's delay by then.
+		precedesThisNode := func(peer report) bool { return peer.Node < p.own.Node && isTooSlowToServe(peer.Delay, peerDelay) }
+		// When all nodes become slow together, only the reports that followed this node's first slow check show it.
+		if w.slowCount >= minSlowChecks && w.mayStart() && isWithinQuota(peers, precedesThisNode) &&
+			isTooSlowToServe(lasting, findServingDelay(peers, time.Duration(w.slowCount-1)*checkInterval)) {
+			w.start(lasting)
+			p.own.IsWithdrawn = true
+		}
+		return
+	}
+	length := w.check - w.startCheck
+	w.worstDelay = max(w.worstDelay, lasting)
+	hasRecovered := length > w.holdChecks && w.slowCount == 0 && p.medianDelay <= peerDelay+recoveryMargin
+	w.recoveredCount = extendStreak(w.recoveredCount, hasRecovered || !p.isLoaded || peerDelay > w.worstDelay/2)
+	if w.recoveredCount >= minRecoveredChecks || length >= maxWithdrawalChecks || !isWithinQuota(peers, func(report) bool { return false }) {
+		p.own.IsWithdrawn, w.endCheck, w.expiredCount = false, w.check, extendStreak(w.expiredCount, length >= maxWithdrawalChecks)
+	}
+}
+
+func (w *withdrawal) mayStart() bool {
+	if w.expiredCount > 0 && w.expiredCount%longReadyPeriod == 0 {
+		return w.check-w.endCheck >= longReadyChecks
+	}
+	return w.check-w.endCheck >= minReadyChecks
+}
+
+func (w *withdrawal) start(delay time.Duration) {
+	if w.holdChecks = 0; w.check-w.endCheck < relapseChecks {
+		w.holdChecks = holdFactor * (w.endCheck - w.startCheck)
+	}
+	w.startCheck, w.worstDelay, w.recoveredCount = w.check, delay, 0
+}
+
+func extendStreak(count int, isExtended bool) int {
+	if isExtended {
+		return count + 1
+	}
+	return 0
+}
+
+// isWithinQuota reports whether enough peers serve clients for this node to be withdrawn.
+func isWithinQuota(peers []report, mayWithdraw func(report) bool) bool {
+	absentCount := 1
 	for _, peer := range peers {
-		if peer.LeaderShare < 1 || peer.Delay == unknownDelay {
+		if peer.IsWithdrawn || peer.Delay == unknownDelay || mayWithdraw(peer) {
 			absentCount++
 		}
 	}
-	canPeersTakeOver := p.isLoaded && absentCount*nodesPerWithdrawal <= len(peers)+1
-	switch {
-	case w.isActive && (p.step >= w.endStep || !canPeersTakeOver || peerDelay > w.maxPeerDelay):
-		w.isActive, w.endStep = false, p.step
-	case !w.isActive && needsRelief && p.own.LeaderShare == 0 && canPeersTakeOver:
-		if w.stepCount = min(2*w.stepCount, maxWithdrawalSteps); w.stepCount == 0 || p.step-w.endStep > 2*maxWithdrawalSteps {
-			w.stepCount = minHoldSteps
+	return absentCount*nodesPerWithdrawal <= len(peers)+1
+}
+
+func isTooSlowToServe(delay, peerDelay time.Duration) bool {
+	return delay > baseWithdrawalDelay+peerDelayFactor*peerDelay
+}
+
+// findServingDelay returns the median delay of peers. One that is withdrawn, or whose report is older than maxAge, counts
+// as slow, so each withdrawal makes the next one less likely.
+func findServingDelay(peers []report, maxAge time.Duration) time.Duration {
+	delays := make([]time.Duration, len(peers))
+	for index, peer := range peers {
+		if delays[index] = peer.Delay; peer.IsWithdrawn || peer.age > maxAge {
+			delays[index] = unknownDelay
 		}
-		w.isActive, w.endStep, w.maxPeerDelay = true, p.step+w.stepCount, p.medianDelay/2
 	}
-	if w.isActive {
-		p.lastDecreaseStep = p.step // Clients return before leaderships.
-	}
+	return findMedian(delays)
 }

@@ -6,7 +6,6 @@ import (
 
 	"gitfleet/internal/cluster/capacity"
 	"gitfleet/internal/cluster/placement/plan"
-	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 )
 
@@ -23,8 +22,7 @@ type capacityMonitor interface {
 func (s *Service) newCapacityMonitor() *capacity.Monitor {
 	return capacity.NewMonitor(capacity.Config{
 		Network: s.Network, TakeRequestCounts: s.Host.TakeRequestCounts, ReleaseLeaderships: s.releaseLeaderships,
-		IsRefusing: func() bool { return limiter.Get().IsOverloaded() },
-		ListPeers:  s.Directory.ListPeers,
+		ListPeers: s.Directory.ListPeers,
 	})
 }
 

@@ -177,6 +177,7 @@ func (e *Exchange) WriteHeader(statusCode int) {
 	}
 	e.isHeadComplete, e.response.StatusCode = true, statusCode
 	node := e.stream.server.node
+	e.response.IsWithdrawn = node.IsWithdrawn()
 	if id := node.GetRecoveryID(); id != e.Head.RecoveryID {
 		e.response.RecoveryID = id
 	}

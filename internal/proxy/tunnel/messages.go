@@ -92,6 +92,8 @@ type ResponseHead struct {
 	Fields     []Field `msg:"f"`
 	// RecoveryID is the node's last recovery, unless that is RequestHead.RecoveryID.
 	RecoveryID string `msg:"R,omitempty"`
+	// IsWithdrawn is set while the node is much slower than its peers, which should get the next requests.
+	IsWithdrawn bool `msg:"w,omitempty"`
 	// OwnerURL is set if another node owns RequestHead.Shard.
 	OwnerURL string `msg:"o,omitempty"`
 	// BaseIndex, unless it is 0, is a recent model.Attempt.BaseIndex of that shard.
@@ -115,6 +117,8 @@ type NodeStatus struct {
 	ClusterID  string
 	ShardCount int
 	IsReady    bool
+	// IsWithdrawn is like ResponseHead.IsWithdrawn.
+	IsWithdrawn bool
 	// URL is the node's own, and PeerURLs are those of a few other nodes.
 	URL      string
 	PeerURLs []string

@@ -406,9 +406,9 @@ func (z *Frame) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "ClusterID"
-	o = append(o, 0x86, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0x87, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ClusterID)
 	// string "ShardCount"
 	o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -416,6 +416,9 @@ func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsReady"
 	o = append(o, 0xa7, 0x49, 0x73, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendBool(o, z.IsReady)
+	// string "IsWithdrawn"
+	o = append(o, 0xab, 0x49, 0x73, 0x57, 0x69, 0x74, 0x68, 0x64, 0x72, 0x61, 0x77, 0x6e)
+	o = msgp.AppendBool(o, z.IsWithdrawn)
 	// string "URL"
 	o = append(o, 0xa3, 0x55, 0x52, 0x4c)
 	o = msgp.AppendString(o, z.URL)
@@ -468,6 +471,12 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.IsReady, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "IsReady")
+				return
+			}
+		case "IsWithdrawn":
+			z.IsWithdrawn, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsWithdrawn")
 				return
 			}
 		case "URL":
@@ -536,7 +545,7 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeStatus) Msgsize() (s int) {
-	s = 1 + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 11 + msgp.IntSize + 8 + msgp.BoolSize + 4 + msgp.StringPrefixSize + len(z.URL) + 9 + msgp.ArrayHeaderSize
+	s = 1 + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 11 + msgp.IntSize + 8 + msgp.BoolSize + 12 + msgp.BoolSize + 4 + msgp.StringPrefixSize + len(z.URL) + 9 + msgp.ArrayHeaderSize
 	for za0001 := range z.PeerURLs {
 		s += msgp.StringPrefixSize + len(z.PeerURLs[za0001])
 	}
@@ -1168,8 +1177,8 @@ func (z *RequestHead) Msgsize() (s int) {
 func (z *ResponseHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.IsForeign == false {
 		zb0001Len--
@@ -1179,25 +1188,29 @@ func (z *ResponseHead) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.OwnerURL == "" {
+	if z.IsWithdrawn == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.BaseIndex == 0 {
+	if z.OwnerURL == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Status == nil {
+	if z.BaseIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Advertisement == nil {
+	if z.Status == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.PushTicket == nil {
+	if z.Advertisement == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.PushTicket == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1227,16 +1240,21 @@ func (z *ResponseHead) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.RecoveryID)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "w"
+			o = append(o, 0xa1, 0x77)
+			o = msgp.AppendBool(o, z.IsWithdrawn)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "o"
 			o = append(o, 0xa1, 0x6f)
 			o = msgp.AppendString(o, z.OwnerURL)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "b"
 			o = append(o, 0xa1, 0x62)
 			o = msgp.AppendUint64(o, z.BaseIndex)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "S"
 			o = append(o, 0xa1, 0x53)
 			if z.Status == nil {
@@ -1249,7 +1267,7 @@ func (z *ResponseHead) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "A"
 			o = append(o, 0xa1, 0x41)
 			if z.Advertisement == nil {
@@ -1268,7 +1286,7 @@ func (z *ResponseHead) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Advertisement.IsStamped)
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "T"
 			o = append(o, 0xa1, 0x54)
 			o = msgp.AppendBytes(o, z.PushTicket)
@@ -1349,6 +1367,12 @@ func (z *ResponseHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.RecoveryID, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecoveryID")
+				return
+			}
+		case "w":
+			z.IsWithdrawn, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsWithdrawn")
 				return
 			}
 		case "o":
@@ -1466,7 +1490,7 @@ func (z *ResponseHead) Msgsize() (s int) {
 	for za0001 := range z.Fields {
 		s += 1 + msgp.StringPrefixSize + len(z.Fields[za0001].Name) + msgp.StringPrefixSize + len(z.Fields[za0001].Value)
 	}
-	s += 2 + msgp.StringPrefixSize + len(z.RecoveryID) + 2 + msgp.StringPrefixSize + len(z.OwnerURL) + 2 + msgp.Uint64Size + 2
+	s += 2 + msgp.StringPrefixSize + len(z.RecoveryID) + 2 + msgp.BoolSize + 2 + msgp.StringPrefixSize + len(z.OwnerURL) + 2 + msgp.Uint64Size + 2
 	if z.Status == nil {
 		s += msgp.NilSize
 	} else {

@@ -28,6 +28,8 @@ type Node interface {
 	// ServeTunneled is http.Handler.ServeHTTP. It must not retain its arguments.
 	ServeTunneled(*Exchange, *http.Request)
 	GetStatus() *NodeStatus
+	// IsWithdrawn returns ResponseHead.IsWithdrawn.
+	IsWithdrawn() bool
 	// FindRoute returns ResponseHead.OwnerURL and ResponseHead.BaseIndex.
 	FindRoute(model.ShardID) (ownerURL string, baseIndex uint64)
 	GetRecoveryID() string

@@ -27,6 +27,7 @@ type Node func(*tunnel.Exchange, *http.Request)
 
 func (n Node) ServeTunneled(exchange *tunnel.Exchange, request *http.Request) { n(exchange, request) }
 func (Node) FindRoute(model.ShardID) (string, uint64)                         { return "", 0 }
+func (Node) IsWithdrawn() bool                                                { return false }
 func (Node) GetRecoveryID() string                                            { return RecoveryID }
 func (Node) HasRecovery(id string) bool                                       { return id == RecoveryID }
 
