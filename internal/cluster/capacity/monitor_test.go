@@ -13,28 +13,29 @@ import (
 	"gitfleet/internal/model"
 )
 
-// The peer claims load and no delay. It answers one probe at once, and then makes the round trips long.
-func TestMonitor_releasesLeadershipsWhileRoundTripsAreLong(t *testing.T) {
-	const self, peer, shard = 1, 2, 7
+// The peers claim load and no delay. They answer some probes at once, and then make the round trips long.
+func TestMonitor_withdrawsAndReleasesLeadershipsWhileRoundTripsAreLong(t *testing.T) {
+	const self, peer, otherPeer, shard = 1, 2, 3, 7
 	var cluster transporttest.Cluster
-	peerNetwork := cluster.StartNetwork(t, peer)
 	var lastReceived atomic.Pointer[report]
 	var isDelayed, isLoaded atomic.Bool
 	isLoaded.Store(true)
-	probeMethod.Handle(peerNetwork.Mux(), func(_ context.Context, received *report) (*report, error) {
-		if lastReceived.Store(received); !isLoaded.Load() {
-			return &report{Node: peer, LeaderShare: 1}, nil
-		}
-		if isDelayed.Load() {
-			time.Sleep(300 * time.Millisecond)
-		}
-		return &report{Node: peer, RequestRate: 1e6, LeaderShare: 1}, nil
-	})
+	for _, node := range []model.NodeID{peer, otherPeer} {
+		probeMethod.Handle(cluster.StartNetwork(t, node).Mux(), func(_ context.Context, received *report) (*report, error) {
+			if lastReceived.Store(received); !isLoaded.Load() {
+				return &report{Node: node, LeaderShare: 1}, nil
+			}
+			if isDelayed.Load() {
+				time.Sleep(300 * time.Millisecond)
+			}
+			return &report{Node: node, RequestRate: 1e6, LeaderShare: 1}, nil
+		})
+	}
 	var successor atomic.Uint64
 	var monitor *Monitor
 	monitor = NewMonitor(Config{
 		Network:           cluster.StartNetwork(t, self),
-		ListPeers:         func() []model.NodeID { return []model.NodeID{peer} },
+		ListPeers:         func() []model.NodeID { return []model.NodeID{peer, otherPeer} },
 		TakeRequestCounts: func() map[model.ShardID]int { return map[model.ShardID]int{shard: 10_000} },
 		ReleaseLeaderships: func(context.Context) {
 			successor.Store(uint64(monitor.SelectSuccessor(shard, []model.NodeID{self, peer})))
@@ -56,10 +57,10 @@ func TestMonitor_releasesLeadershipsWhileRoundTripsAreLong(t *testing.T) {
 		return monitor.policy.isLoaded
 	})
 	isDelayed.Store(true)
+	waitUntil(func() bool { return monitor.IsWithdrawn() && lastReceived.Load().IsWithdrawn })
 	waitUntil(func() bool { return successor.Load() == peer && lastReceived.Load().LeaderShare == 0 })
-	require.False(t, monitor.IsWithdrawn(), "one of two nodes")
 	require.False(t, monitor.AcceptsLeadership(self, shard))
 	require.True(t, monitor.AcceptsLeadership(peer, shard))
 	isLoaded.Store(false)
-	waitUntil(func() bool { return monitor.AcceptsLeadership(self, shard) })
+	waitUntil(func() bool { return monitor.AcceptsLeadership(self, shard) && !monitor.IsWithdrawn() })
 }
