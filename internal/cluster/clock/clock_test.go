@@ -178,3 +178,17 @@ func TestClock_isAnsweredByAFaultyPeer(t *testing.T) {
 	clocks[1].network.SetFault("the workers hang")
 	sampleBounds(t, clocks[0])
 }
+
+func TestClock_staysPreciseDuringManySamplesOfTwoDisagreeingClocks(t *testing.T) {
+	t.Parallel()
+	const sampleCount, maxWidthMilliseconds = 1000, 10 * toleranceMilliseconds
+	clocks := startClocks(t, 2, 2)
+	sampleBounds(t, clocks[0])
+	sampleBounds(t, clocks[1])
+	clocks[0].SimulateStep(year)
+	var now Range
+	for index := range sampleCount {
+		now = sampleBounds(t, clocks[index%2])
+	}
+	require.LessOrEqual(t, now.Latest-now.Earliest, int64(maxWidthMilliseconds))
+}

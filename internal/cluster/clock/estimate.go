@@ -37,6 +37,12 @@ func EstimateOffset(wallOffsets, previousOffsets []Range) Range {
 		return offset
 	}
 	lows, highs = sortBounds(previousOffsets)
+	previous := Range{lows[0] - toleranceMilliseconds, highs[len(highs)-1] + toleranceMilliseconds}
+	// The right clock is among those that the estimates admit. Without this step, each round trip would widen them further.
+	admitted := slices.DeleteFunc(slices.Clone(wallOffsets), func(wall Range) bool { return wall.Latest < previous.Earliest || wall.Earliest > previous.Latest })
+	if len(admitted) == 1 {
+		return admitted[0]
+	}
 	clamp := func(value int64) int64 { return min(max(value, offset.Earliest), offset.Latest) }
 	return Range{clamp(lows[0]), clamp(highs[len(highs)-1])}
 }
