@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"gitfleet/api"
@@ -46,12 +45,9 @@ func (n *node) runMigrations(ctx context.Context) error {
 
 // startBackgroundMigrations repeats each of those migrations until it succeeds.
 func (n *node) startBackgroundMigrations() error {
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	n.addCloser(func() { cancel(); running.Wait() })
 	for _, migration := range migrations {
 		if migration.isInBackground {
-			running.Go(func() {
+			n.startBackgroundTask(func(ctx context.Context) {
 				for err := migration.run(n, ctx); err != nil && ctx.Err() == nil; err = migration.run(n, ctx) {
 					slog.Warn("a migration will be repeated", "migration", migration.name, "error", err)
 					wait.Sleep(ctx, migrationRetryInterval)

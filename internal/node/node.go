@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"gitfleet/api"
@@ -279,6 +280,7 @@ func (n *node) startGateway() (err error) {
 	authority := &auth.Authority{ConfirmKeys: n.placement.ConfirmKeys, GetClusterID: n.directory.GetClusterID, Clock: n.clock}
 	n.keys.Subscribe(authority.SetKeys)
 	backend := router.New(n.network, n.directory)
+	n.startBackgroundTask(backend.OpenAuditDirectory(filepath.Join(n.config.DataDirectory, "unstored-audit")))
 	n.gateway, err = gateway.New(gateway.Config{
 		CheckVersionStored: n.versionGate.CheckVersionStored,
 		Backend:            backend, Router: backend, Chunks: n.cache, Authority: authority, Extents: n.extents, Streamer: packstream.New(n.cache), TemporaryDirectory: n.extents.GetTemporaryDirectory(),
@@ -296,6 +298,14 @@ func (n *node) startGateway() (err error) {
 	n.network.Serve()
 	go n.gateway.Serve(listener)
 	return nil
+}
+
+// startBackgroundTask runs task with a context that ends when the node closes, which then waits for it.
+func (n *node) startBackgroundTask(task func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	n.addCloser(func() { cancel(); running.Wait() })
+	running.Go(func() { task(ctx) })
 }
 
 func (n *node) startMonitor() error {

@@ -2,22 +2,14 @@ package router
 
 import (
 	"context"
-	"crypto/rand"
-	mathrand "math/rand/v2"
-	"time"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/status"
-	"gitfleet/internal/support/wait"
 )
 
-const (
-	auditProbeTimeout = 500 * time.Millisecond
-	// maxAuditPageTextBytes keeps a page of large records small enough for a gateway that can buffer only in memory.
-	maxAuditPageTextBytes = 512 << 10
-)
+// maxAuditPageTextBytes keeps a page of large records small enough for a gateway that can buffer only in memory.
+const maxAuditPageTextBytes = 512 << 10
 
 var auditBroadcast = broadcast[shardapi.ReadAuditCall, shardapi.AuditPage]{
 	method: newBroadcastMethod(222),
@@ -81,31 +73,4 @@ func countPageEntries(entries []shardapi.AuditEntry, limit int) (count int) {
 		textBytes += entries[count].TextBytes
 	}
 	return count
-}
-
-// AppendAuditRecord implements shardapi.Backend.
-func (r *Router) AppendAuditRecord(ctx context.Context, record *model.AuditRecord) error {
-	shards := listDataShards(r.directory)
-	if len(shards) == 0 {
-		return errNoPlacementMap
-	}
-	call := &shardapi.AppendAuditCall{Record: *record}
-	rand.Read(call.Key[:])
-	// The records of one request are in order if they share a shard.
-	call.Shard = model.FindShard(record.RequestID, len(shards))
-	isBound := false // Once a shard may have stored the record, only that shard can prevent a duplicate.
-	for backoff := (wait.Backoff{Initial: initialRetryDelay, Max: time.Second}); ; call.Shard = shards[mathrand.N(len(shards))] {
-		// A read finds a shard that has a quorum. One without could hold the write for long, with an unknown outcome.
-		probeCtx, cancel := context.WithTimeout(ctx, auditProbeTimeout)
-		_, err := Call(probeCtx, r, shardapi.ReadAudit, &shardapi.ReadAuditCall{Shards: []model.ShardID{call.Shard}})
-		cancel()
-		for mustRepeat := err == nil; mustRepeat; {
-			_, err = CallRepeatableWrite(ctx, r, shardapi.AppendAudit, call)
-			isBound = isBound || !status.IsRefusal(err)
-			mustRepeat = err != nil && isBound && backoff.Wait(ctx)
-		}
-		if err == nil || !backoff.Wait(ctx) {
-			return err
-		}
-	}
 }

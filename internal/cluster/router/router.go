@@ -59,6 +59,8 @@ type Router struct {
 	retryCalls *semaphore.Weighted
 	// derivedRevocations admits the revocations that visit derived tokens.
 	derivedRevocations *scheduler.Queue
+	// auditDirectory is set by OpenAuditDirectory.
+	auditDirectory string
 }
 
 // route is what this node last learned about a shard.
