@@ -11,6 +11,8 @@ type RefEvent struct {
 	// Attributions divides Updates among the pushes, in order. It is empty before cluster version 3,
 	// and for the first refs of a fork.
 	Attributions Attributions `msg:"a,omitempty"`
+	// TimeError, from cluster version 6, is the distance from Time up to the upper bound of the cluster's time.
+	TimeError int64 `msg:"e,omitempty"`
 }
 
 // Pusher is the token of a push. The zero value is the admin token.

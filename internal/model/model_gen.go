@@ -5030,12 +5030,16 @@ func (z *Ref) Msgsize() (s int) {
 func (z *RefEvent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Attributions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.TimeError == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5077,6 +5081,11 @@ func (z *RefEvent) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendInt64(o, z.TimeError)
 		}
 	}
 	return
@@ -5170,6 +5179,12 @@ func (z *RefEvent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "e":
+			z.TimeError, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TimeError")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5192,6 +5207,7 @@ func (z *RefEvent) Msgsize() (s int) {
 	for za0002 := range z.Attributions {
 		s += z.Attributions[za0002].Msgsize()
 	}
+	s += 2 + msgp.Int64Size
 	return
 }
 
@@ -6426,8 +6442,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(38)
-	var zb0001Mask uint64 /* 38 bits */
+	zb0001Len := uint32(39)
+	var zb0001Mask uint64 /* 39 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -6533,37 +6549,41 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.TokenKeyID == 0 {
+	if z.CountedCharge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.IsSelfProtected == false {
+	if z.TokenKeyID == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.SelfProtections == 0 {
+	if z.IsSelfProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.EventlessCount == 0 {
+	if z.SelfProtections == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.DeletedIndex == 0 {
+	if z.EventlessCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.LiveIndex == 0 {
+	if z.DeletedIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Files.IsZero() {
+	if z.LiveIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Origin == nil {
+	if z.Files.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
+	}
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -6777,36 +6797,49 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "CC"
+			o = append(o, 0xa2, 0x43, 0x43)
+			if z.CountedCharge == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.CountedCharge.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CountedCharge")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "TK"
 			o = append(o, 0xa2, 0x54, 0x4b)
 			o = msgp.AppendUint32(o, z.TokenKeyID)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.IsSelfProtected)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "SP"
 			o = append(o, 0xa2, 0x53, 0x50)
 			o = msgp.AppendUint8(o, uint8(z.SelfProtections))
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "EC"
 			o = append(o, 0xa2, 0x45, 0x43)
 			o = msgp.AppendUint64(o, z.EventlessCount)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "LI"
 			o = append(o, 0xa2, 0x4c, 0x49)
 			o = msgp.AppendUint64(o, z.LiveIndex)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "FU"
 			o = append(o, 0xa2, 0x46, 0x55)
 			// check for omitted fields
@@ -6847,7 +6880,7 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "O"
 			o = append(o, 0xa1, 0x4f)
 			if z.Origin == nil {
@@ -7210,6 +7243,23 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "CC":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CountedCharge = nil
+			} else {
+				if z.CountedCharge == nil {
+					z.CountedCharge = new(ForkCharge)
+				}
+				bts, err = z.CountedCharge.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CountedCharge")
+					return
+				}
+			}
 		case "TK":
 			z.TokenKeyID, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -7357,6 +7407,12 @@ func (z *Repository) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.ForkCharge.Msgsize()
+	}
+	s += 3
+	if z.CountedCharge == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CountedCharge.Msgsize()
 	}
 	s += 3 + msgp.Uint32Size + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 3 + msgp.Uint64Size + 2 + msgp.Uint64Size + 3 + msgp.Uint64Size + 3 + 1 + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2
 	if z.Origin == nil {

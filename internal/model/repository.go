@@ -162,6 +162,8 @@ type Repository struct {
 	HasDefaultMaxForks bool `msg:"MF,omitempty"`
 	// ForkCharge is set while a fork by a token with max_forks is pending. It needs cluster version 5.
 	ForkCharge *ForkCharge `msg:"FC,omitempty"`
+	// CountedCharge, from cluster version 6, is the ForkCharge with which the fork became live. A forced recovery sends it again.
+	CountedCharge *ForkCharge `msg:"CC,omitempty"`
 	// TokenKeyID, from cluster version 4, names the key that signed that token, if the request had an idempotency key.
 	TokenKeyID uint32 `msg:"TK,omitempty"`
 	// IsSelfProtected is set while ReadOnly and DenyForcePush are as a repository token chose them.

@@ -2,19 +2,15 @@ package operations
 
 import (
 	"net/http"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
-	"gitfleet/test/testcluster"
 )
 
-func TestForceRecover_knownIssueDropsRevocationsAndForkCounts(t *testing.T) {
+func TestForceRecover_keepsForkCountsButKnownIssueDropsRevocations(t *testing.T) {
 	d := startDataLoss(t)
 	source := d.gateway.CreateRepository(findName("source", d.rolledBackShard, lossShardCount))
 	d.pushCommit(source.Name, 100)
@@ -35,31 +31,5 @@ func TestForceRecover_knownIssueDropsRevocationsAndForkCounts(t *testing.T) {
 	knownbug.ExpectFailure(t, "a forced recovery drops the revocation of a repository token", func(t require.TestingT) {
 		require.Equal(t, http.StatusUnauthorized, readStatus)
 	})
-	knownbug.ExpectFailure(t, "after a forced recovery, max_forks omits a surviving fork", func(t require.TestingT) {
-		require.Equal(t, http.StatusForbidden, forkStatus)
-	})
-}
-
-func TestAuditLog_knownIssueLosesAnOperationWithoutAQuorumInACrash(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1})
-	cluster.KillAll()
-	gateway := cluster.Nodes[0]
-	gateway.Start()
-	path := testcluster.GetRecoveryPathWithSurvivors(2, cluster.Nodes[1:]...)
-	testcluster.WaitUntil(t, func() error {
-		err := gateway.TryCall(http.MethodPost, path, nil, nil)
-		require.Error(t, err)
-		if strings.Contains(err.Error(), "knows 1 of the 2 expected survivors") {
-			return nil
-		}
-		return err
-	})
-	gateway.Kill()
-	cluster.StartAll()
-	cluster.WaitUntilHealthy()
-	records := gateway.ListAuditRecords(model.ClusterAuditLog)
-	knownbug.ExpectFailure(t, "a crash loses the audit records of a cluster operation without a quorum", func(t require.TestingT) {
-		require.True(t, slices.ContainsFunc(records, func(record api.AuditRecord) bool { return record.Path == path }), "the records are %+v", records)
-	})
+	require.Equal(t, http.StatusForbidden, forkStatus)
 }

@@ -104,6 +104,9 @@ func (c *Catalog) finishFork(command *Command) Outcome {
 	}
 	fork := *pending
 	fork.Phase, fork.ForkCharge = model.Live, nil
+	if command.Version >= model.ClusterVersion6 {
+		fork.CountedCharge = pending.ForkCharge
+	}
 	fork.InheritedBytes = finish.Pin.InheritedBytes
 	fork.RootID = finish.Pin.RootID
 	fork.State.Lineage = finish.Pin.Lineage

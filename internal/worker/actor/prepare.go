@@ -80,7 +80,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		return nil, err
 	}
 	if request.Time != 0 {
-		d.effect.Time = request.Time
+		d.effect.Time, d.effect.TimeError = request.Time, request.TimeError
 	}
 	defer runtime.KeepAlive(d)
 	defer d.histories.release()

@@ -126,6 +126,8 @@ type PrepareRequest struct {
 	ClusterVersion model.ClusterVersion
 	// Time is that of the events and of the commits that the actor makes, in Unix milliseconds. With 0, the worker reads its own clock.
 	Time int64
+	// TimeError is that of model.RefEvent.
+	TimeError int64 `msg:",omitempty"`
 	// KeepsLineage is that of StageRequest. The mutations then wait for no flattening.
 	KeepsLineage bool
 	// BatchPack, unless it is nil, is the StageResponse.PendingPack that has the objects of Mutations. These then have no packs.

@@ -3074,12 +3074,16 @@ func (z *PinnedVersion) Msgsize() (s int) {
 func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
+	if z.TimeError == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
 	if z.BatchPack == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3116,10 +3120,15 @@ func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Time"
 		o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 		o = msgp.AppendInt64(o, z.Time)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "TimeError"
+			o = append(o, 0xa9, 0x54, 0x69, 0x6d, 0x65, 0x45, 0x72, 0x72, 0x6f, 0x72)
+			o = msgp.AppendInt64(o, z.TimeError)
+		}
 		// string "KeepsLineage"
 		o = append(o, 0xac, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
 		o = msgp.AppendBool(o, z.KeepsLineage)
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "BatchPack"
 			o = append(o, 0xa9, 0x42, 0x61, 0x74, 0x63, 0x68, 0x50, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBytes(o, z.BatchPack)
@@ -3189,6 +3198,12 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Time")
 				return
 			}
+		case "TimeError":
+			z.TimeError, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TimeError")
+				return
+			}
 		case "KeepsLineage":
 			z.KeepsLineage, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3219,7 +3234,7 @@ func (z *PrepareRequest) Msgsize() (s int) {
 	for za0001 := range z.Mutations {
 		s += z.Mutations[za0001].Msgsize()
 	}
-	s += 10 + msgp.Int64Size + 15 + z.ClusterVersion.Msgsize() + 5 + msgp.Int64Size + 13 + msgp.BoolSize + 10 + msgp.BytesPrefixSize + len(z.BatchPack)
+	s += 10 + msgp.Int64Size + 15 + z.ClusterVersion.Msgsize() + 5 + msgp.Int64Size + 10 + msgp.Int64Size + 13 + msgp.BoolSize + 10 + msgp.BytesPrefixSize + len(z.BatchPack)
 	return
 }
 

@@ -108,6 +108,8 @@ type Effect struct {
 	AddedPacks   []*Pack
 	// Attributions is that of model.RefEvent. Encode appends it to the tuple, from cluster version 3.
 	Attributions model.Attributions `msg:"-"`
+	// TimeError is that of model.RefEvent. Unless it is 0, Encode appends it to Attributions.
+	TimeError int64 `msg:"-"`
 }
 
 // AppendRefEntries appends the entries that the effect writes, in order of application.
@@ -121,7 +123,7 @@ func (e *Effect) AppendRefEntries(entries []RefEntry) []RefEntry {
 
 // GetEvent returns the ref updates of the effect, which produced sequence number seq.
 func (e *Effect) GetEvent(seq uint64) model.RefEvent {
-	event := model.RefEvent{Seq: seq, Time: e.Time, Updates: make([]model.RefUpdate, len(e.Changes)), Attributions: e.Attributions}
+	event := model.RefEvent{Seq: seq, Time: e.Time, TimeError: e.TimeError, Updates: make([]model.RefUpdate, len(e.Changes)), Attributions: e.Attributions}
 	for index, change := range e.Changes {
 		event.Updates[index] = model.RefUpdate{Name: change.Entry.Ref.Name, Old: change.Old, New: change.Entry.Ref.ID}
 	}

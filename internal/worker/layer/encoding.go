@@ -17,8 +17,10 @@ const maxSlabBytes = 128 << 10
 func Encode(value msgp.MarshalSizer) []byte {
 	buffer := append(make([]byte, 0, 1+value.Msgsize()), FormatVersion)
 	encoded, _ := value.MarshalMsg(buffer) // Only interface and extension fields can fail.
-	if effect, isEffect := value.(*Effect); isEffect && len(effect.Attributions) > 0 {
-		encoded, _ = effect.Attributions.MarshalMsg(encoded)
+	if effect, isEffect := value.(*Effect); isEffect && (len(effect.Attributions) > 0 || effect.TimeError != 0) {
+		if encoded, _ = effect.Attributions.MarshalMsg(encoded); effect.TimeError != 0 {
+			encoded = msgp.AppendInt64(encoded, effect.TimeError)
+		}
 	}
 	return encoded
 }
@@ -30,7 +32,9 @@ func Decode(data []byte, value msgp.Unmarshaler) error {
 	}
 	rest, err := value.UnmarshalMsg(data[1:])
 	if effect, isEffect := value.(*Effect); isEffect && err == nil && len(rest) > 0 {
-		_, err = effect.Attributions.UnmarshalMsg(rest)
+		if rest, err = effect.Attributions.UnmarshalMsg(rest); err == nil && len(rest) > 0 {
+			effect.TimeError, _, err = msgp.ReadInt64Bytes(rest)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("decode %T: %w", value, err)

@@ -56,14 +56,17 @@ func (db *database) findLastExpiredEvent(update *tableUpdate, oldestCursor uint6
 	if int64(size) > update.maxSurplusDatabaseBytes {
 		firstCursor += (oldestCursor - firstCursor + 1) / 2
 	}
-	readTime := func(seq uint64) int64 {
-		var event model.RefEvent
+	readEvent := func(seq uint64) (event model.RefEvent) {
 		record, readErr := db.queryText(`SELECT record FROM events WHERE seq = ?`, int64(seq))
 		err = cmp.Or(err, readErr, db.decodeRecord([]byte(record), &event))
-		return event.Time
+		return event
 	}
 	// The newest event stands for the present, so every replica keeps the same ones whatever its clock says.
-	minTime := readTime(update.version.Summary.Seq+uint64(len(update.effects))) - housekeeping.RetainedEventAge.Milliseconds()
-	expiredCount := sort.Search(int(oldestCursor-firstCursor), func(index int) bool { return readTime(firstCursor+uint64(index)+1) >= minTime })
+	minTime := readEvent(update.version.Summary.Seq+uint64(len(update.effects))).Time - housekeeping.RetainedEventAge.Milliseconds()
+	// The bounds need not ascend. The search ends after an event that is certainly old, and so is every earlier one.
+	expiredCount := sort.Search(int(oldestCursor-firstCursor), func(index int) bool {
+		event := readEvent(firstCursor + uint64(index) + 1)
+		return event.Time+event.TimeError >= minTime
+	})
 	return firstCursor + uint64(expiredCount), err
 }

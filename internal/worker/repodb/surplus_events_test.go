@@ -69,6 +69,27 @@ func TestCheckpoint_keepsTenMinutesOfEvents(t *testing.T) {
 	require.ErrorContains(t, err, "has expired")
 }
 
+func TestCheckpoint_keepsRecentEventsThatOneWrongClockHasDated(t *testing.T) {
+	const firstRightIndex, clockError = 50, 25 * time.Hour
+	for name, earliestError := range map[string]time.Duration{"slow clock": -clockError, "fast clock": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newBusyHistory(t, time.Second, smallPackBytes)
+			effects, err := layer.DecodeEffects(h.effects[:firstRightIndex])
+			require.NoError(t, err)
+			for index, effect := range effects {
+				effect.Time, effect.TimeError = effect.Time+earliestError.Milliseconds(), clockError.Milliseconds()
+				h.effects[index] = layer.Encode(&effect)
+			}
+			require.NoError(t, h.checkpointUntil(0, busyEffectCount, 1<<30))
+			require.NoError(t, h.verify(busyEffectCount))
+			count, err := h.countEventsWithSurplus(0)
+			require.NoError(t, err)
+			require.EqualValues(t, busyEffectCount, count)
+		})
+	}
+}
+
 func TestCheckpoint_boundsSurplusEventsByTheSizeOfTheRepository(t *testing.T) {
 	t.Parallel()
 	h := newBusyHistory(t, time.Millisecond, smallPackBytes)

@@ -106,6 +106,9 @@ type TokenIssuanceCall struct{ Derivation catalog.TokenIssuance }
 
 func (c *TokenIssuanceCall) FindShard(int) model.ShardID { return c.Derivation.Issuer.Shard() }
 
+// RestoreChargeMethod is ChargeMethod for a model.Repository.CountedCharge. It needs cluster version 6.
+var RestoreChargeMethod = transport.NewMethod[ChargeCall, actorapi.Empty](245).WithTimeout(transport.ShortTimeout)
+
 // ChargeMethod needs cluster version 5.
 var ChargeMethod = transport.NewMethod[ChargeCall, actorapi.Empty](123).WithTimeout(transport.ShortTimeout)
 

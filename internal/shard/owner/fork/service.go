@@ -61,6 +61,7 @@ func NewService(node *kernel.Node, extents *extents.Service) *Service {
 func (s *Service) RegisterMethods() {
 	kernel.Handle(s.Feature, RecordTokenIssuanceMethod, Leader.recordTokenIssuance)
 	kernel.Handle(s.Feature, ChargeMethod, Leader.chargeFork)
+	kernel.Handle(s.Feature, RestoreChargeMethod, Leader.restoreCharge)
 	kernel.Handle(s.Feature, DescribeAncestorMethod, Leader.DescribeAncestor)
 	kernel.Handle(s.Feature, RequestReviewMethod, Leader.requestReview)
 	kernel.Handle(s.Feature, visitRetainingMethod, Leader.visitRetainingForks)

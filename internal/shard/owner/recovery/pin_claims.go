@@ -69,6 +69,9 @@ func (l Leader) ClaimPins(ctx context.Context, call *ClaimPinsCall) (*claimPinsR
 	if err == nil {
 		err = l.resendTokenIssuances(ctx, call, forks, isOrphan)
 	}
+	if err == nil {
+		err = l.resendForkCharges(ctx, call, forks)
+	}
 	return &response, err
 }
 
@@ -101,7 +104,7 @@ func listAffectedForks(c *catalog.Catalog, call *ClaimPinsCall) (forks []*model.
 		if repository.ParentID.IsZero() || isPending || catalog.IsReleased(repository) {
 			continue
 		}
-		if call.includesRecovered(call.Shard) || call.includesRecovered(repository.CreatedBy.Shard()) ||
+		if call.includesRecovered(call.Shard) || call.includesRecovered(repository.CreatedBy.Shard()) || hasRecoveredCharge(repository, call) ||
 			slices.ContainsFunc(fork.ListPinnedRepos(repository), isRecovered) || slices.ContainsFunc(repository.State.Lineage.ListLayerIDs(), isLayerRecovered) {
 			forks = append(forks, repository)
 		}
