@@ -26,6 +26,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Work that grew with a shard, a parent's pins or a history](design/bounded-apply.md)
 - [Requests that visit all shards are charged, bounded and ended by a final error](design/broadcast-admission.md)
 - [Requests that touch every shard](design/broadcasts.md)
+- [Old bugs that stay, and why](design/bugs-without-a-fix.md)
 - [Where requests wait beside busy neighbours](design/busy-neighbours.md)
 - [Busy repositories](design/busy-repositories.md)
 - [The catalog: an overlay above Pebble](design/catalog.md)
@@ -229,6 +230,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A repository token could fill the disks with audit records](bugs/audit-records-fill-disks.md)
 - [A graceful stop dropped queued audit records](bugs/audit-records-lost-at-exit.md)
 - [A crash lost audit records](bugs/audit-records-lost-in-crash.md)
+- [A crash lost the audit records of an operation without a quorum](bugs/audit-without-quorum-lost-in-crash.md)
 - [An accepted author time broke `git log`](bugs/author-time-zone.md)
 - [One wrong response of a bucket made `backup delete` destroy kept backups](bugs/backup-deletion-evidence.md)
 - [A page of a backup's listing exceeded the frame limit](bugs/backup-page-exceeds-frame.md)
@@ -338,6 +340,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A node on another cluster's data directory](bugs/foreign-data-directory.md)
 - [`init` and the recovery of shard 0 revived expired keys](bugs/forgotten-retirements.md)
 - [A shallow clone of a fork uploaded its whole tree](bugs/fork-cloned-tips.md)
+- [A forced recovery dropped forks from the count of `max_forks`](bugs/fork-counts-lost-in-recovery.md)
 - [A new default branch moved the fork point](bugs/fork-point-default-branch.md)
 - [Forks of a deep parent waited for its whole collection](bugs/fork-waits-for-collection.md)
 - [The fork of a deep chain waits for a copy](bugs/fork-waits-for-flattening.md)

@@ -14,7 +14,7 @@ import (
 	"gitfleet/internal/support/knownbug"
 )
 
-// The ten minutes for which a feed keeps surplus events count from this time.
+// The ten minutes for which a feed keeps surplus events count from the upper bound.
 func TestPush_knownIssueDatesItsEventByTheEarlierOfTwoClocks(t *testing.T) {
 	t.Parallel()
 	n, _ := startWithClockErrors(t, map[model.NodeID]time.Duration{2: -clockError})
@@ -23,7 +23,8 @@ func TestPush_knownIssueDatesItsEventByTheEarlierOfTwoClocks(t *testing.T) {
 	n.pushCommit(target, object.ID{})
 	events := requireCall(n, shardapi.ReadEvents, &shardapi.EventsCall{Target: target}).Events
 	require.Len(t, events, 1)
-	knownbug.ExpectFailure(t, "one slow clock dates events early, and so shortens their retention", func(t require.TestingT) {
+	require.GreaterOrEqual(t, events[0].Time+events[0].TimeError, minTime)
+	knownbug.ExpectFailure(t, "one of two clocks dates events early", func(t require.TestingT) {
 		require.GreaterOrEqual(t, events[0].Time, minTime)
 	})
 }

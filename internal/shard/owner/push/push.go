@@ -161,7 +161,14 @@ func (l Leader) CommitBatch(id model.RepoID, batch []*QueuedWrite, batchPack *ex
 		return err
 	}
 	request := &actorapi.PrepareRequest{Repo: l.GetCurrentState(repository), SizeBytes: repository.SizeBytes, ClusterVersion: l.Config.Directory.GetClusterVersion()}
-	request.KeepsLineage, request.Time = l.service.gc.Bind(l.Leader).IsFlatteningRefused(repository), l.GetEarliestTime()
+	now, err := l.ReadClock()
+	if err != nil {
+		return err
+	}
+	request.KeepsLineage, request.Time = l.service.gc.Bind(l.Leader).IsFlatteningRefused(repository), now.Earliest
+	if request.ClusterVersion >= model.ClusterVersion6 {
+		request.TimeError = now.Latest - now.Earliest
+	}
 	return l.decideBatch(repository, request, l.DropCopies(repository, batch), batchPack)
 }
 
