@@ -12,6 +12,11 @@ import (
 // entryOverheadBytes is an upper bound of an entry's protobuf size without its data.
 const entryOverheadBytes = 32
 
+// maxCatchUpEntries applied entries are read for followers in one step of a busy leader. Raft would fill its whole window,
+// which stalls the other groups of both nodes. It sends no further append after an empty result, and continues at the
+// next acknowledgment, proposal or heartbeat. See journal/design/repair-tail.md.
+const maxCatchUpEntries = 128
+
 // newRawNode returns a Raft follower that continues from r.log and r.dispatched.
 // It is never ticked, because its timers draw from a random source that cannot be seeded.
 func newRawNode(r *Replica) *raft.RawNode {
@@ -79,11 +84,14 @@ func (s raftStorage) Term(index uint64) (uint64, error) {
 	return s.log.getTerm(index), nil
 }
 
-func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+func (s raftStorage) Entries(low, high, maxBytes uint64) (entries []*raftpb.Entry, _ error) {
 	if low < s.getFirstIndex() {
 		return nil, raft.ErrCompacted
 	}
-	var entries []*raftpb.Entry
+	if s.leadership != nil && s.node.isBusy && low <= s.applied {
+		high = min(high, low+maxCatchUpEntries-s.catchUpEntryCount)
+		defer func() { s.catchUpEntryCount += uint64(len(entries)) }()
+	}
 	var totalBytes uint64
 	for index := low; index < high; index++ {
 		totalBytes += uint64(s.log.getLocation(index).Size) + entryOverheadBytes

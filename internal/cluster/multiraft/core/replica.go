@@ -28,6 +28,8 @@ type Replica struct {
 	// isOutputDeferred is set if raft has only received deferred appends since its last output.
 	isOutputDeferred bool
 	heldResponses    []heldResponse
+	// catchUpEntryCount is the used part of maxCatchUpEntries.
+	catchUpEntryCount uint64
 	// isHolding means membership in holdingReplicas.
 	isHolding bool
 	// hasLaneTask means membership in lane.replicas. lane is set while the replica's tasks run in it.
@@ -169,7 +171,7 @@ func (r *Replica) markChanged() {
 }
 
 func (r *Replica) markStepped() {
-	r.isStepped, r.isOutputDeferred = true, false
+	r.isStepped, r.isOutputDeferred, r.catchUpEntryCount = true, false, 0
 	r.markChanged()
 }
 
