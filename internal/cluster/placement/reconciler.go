@@ -100,6 +100,7 @@ func (s *Service) reconcileGroups(ctx context.Context, view *mapView) {
 	if freeBytes < minLeaderFreeBytes {
 		groups = s.iterateGroups
 	}
+	s.transferDelays.beginRound()
 	for id, group := range groups {
 		shard := &view.Shards[id]
 		if isServingLeader(group) {
@@ -139,7 +140,7 @@ func (s *Service) startNextStep(ctx context.Context, shard *plan.Shard, group *m
 			step.Node = shard.Replicas[index]
 		}
 	}
-	if step.Action == plan.TransferLeadership && s.isTransferPostponed(shard, step.Node) {
+	if step.Action == plan.TransferLeadership && (s.isTransferPostponed(shard, step.Node) || s.isTransferDelayed(shard, step.Node)) {
 		step = plan.Step{}
 	}
 	leaveDisk := func(ctx context.Context) error {

@@ -120,11 +120,12 @@ type Service struct {
 	synchronizedShards sync.Map
 	// appliedSamples maps a model.ShardID to the appliedSample of hasCopiedEarlierExtents.
 	appliedSamples sync.Map
-	// The next four fields belong to the node loop.
+	// The next five fields belong to the node loop.
 	delegateFailureCount int
 	space                spaceClassifier
 	orphanCheckTime      time.Time
 	unsettled            unsettledShards
+	transferDelays       transferDelays
 
 	leaderSignal                   wait.Signal
 	hasSynced, isReady, isStopping atomic.Bool

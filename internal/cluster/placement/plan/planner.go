@@ -162,7 +162,11 @@ func (p *planner) returnShard(shard *Shard) {
 			return source.replicaCount < former.replicaCount+2 || former.countZoneConflicts(replicas, source) > source.countZoneConflicts(replicas, source)
 		})
 		getCost := func(source *member) int {
-			return former.getPeerCost(replicas, source) - source.replicaCount*replicaCost
+			cost := former.getPeerCost(replicas, source) - source.replicaCount*replicaCost
+			if source == replicas[0] { // The former node would have to lead while it still receives other shards.
+				cost += 2 * replicaCost
+			}
+			return cost
 		}
 		switch {
 		case len(sources) == 0 || former.getReceivingSpace() != Sufficient:
