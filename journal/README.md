@@ -124,6 +124,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Repositories with many refs, and other expensive requests](design/ref-runs.md)
 - [One table of references](design/reference-table.md)
 - [The repair's share of a node](design/repair-share.md)
+- [The tail during a repair and a return](design/repair-tail.md)
 - [The replication protocol and its timeouts](design/replication-protocol.md)
 - [Repository databases](design/repository-database.md)
 - [Listing repositories](design/repository-list.md)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -24,6 +23,8 @@ const (
 	retainParameter = "retain"
 	// catalogImportKiBCost is the CPU time to decode, compress and index a KiB of rows.
 	catalogImportKiBCost = 4 * time.Microsecond
+	// catalogExportKiBCost is that to read and encode them.
+	catalogExportKiBCost = 2 * time.Microsecond
 )
 
 // serveCatalog streams the rows of a shard's last checkpoint.
@@ -55,7 +56,10 @@ func (s *Store) serveCatalog(w http.ResponseWriter, request *http.Request) error
 	unlock := sync.OnceFunc(r.checkpointMutex.Unlock)
 	defer unlock()
 	defer r.beginExport()()
-	transport.AbortStreamOnError(errors.Join(r.rows.Export(notifyingWriter{w, unlock}), http.NewResponseController(w).Flush()))
+	writer := &exportWriter{streamedWork{ctx: ctx, kibCost: catalogExportKiBCost}, w, unlock}
+	err = r.rows.Export(writer)
+	writer.stop()
+	transport.AbortStreamOnError(errors.Join(err, http.NewResponseController(w).Flush()))
 	select {
 	case <-ctx.Done():
 	case <-r.ctx.Done():
@@ -73,30 +77,30 @@ func (s *Store) releaseExport(_ http.ResponseWriter, request *http.Request) erro
 	return nil
 }
 
-// notifyingWriter calls beforeWrite before each write.
-type notifyingWriter struct {
+// exportWriter calls beforeWrite before each write.
+type exportWriter struct {
+	streamedWork
 	writer      io.Writer
 	beforeWrite func()
 }
 
-func (w notifyingWriter) Write(data []byte) (int, error) {
+func (w *exportWriter) Write(data []byte) (int, error) {
 	w.beforeWrite()
-	return w.writer.Write(data)
+	return w.transferBytes(w.writer.Write, data)
 }
 
-// pacedExportReader charges the import of a catalog to the limiter. The connection's flow control then paces its export too.
-type pacedExportReader struct {
-	ctx    context.Context
+// exportReader is the stream of a catalog that is being imported.
+type exportReader struct {
+	streamedWork
 	reader io.Reader
 }
 
-func (r pacedExportReader) Read(buffer []byte) (int, error) {
-	count, err := r.reader.Read(buffer)
-	return count, cmp.Or(err, waitForRepairCPU(r.ctx, time.Duration(count)*catalogImportKiBCost>>10, count))
+func (r *exportReader) Read(buffer []byte) (int, error) {
+	return r.transferBytes(r.reader.Read, buffer)
 }
 
 // openExport returns the stream of the catalog of source, which retains the databases of that checkpoint until closeExport is called.
-func (r *Replica) openExport(ctx context.Context, source model.NodeID) (export io.Reader, closeExport func(), err error) {
+func (r *Replica) openExport(ctx context.Context, source model.NodeID) (export *exportReader, closeExport func(), err error) {
 	if err := r.config.Disk.CheckFreeBytes(diskspace.MinForCheckpoints); err != nil {
 		return nil, nil, err
 	}
@@ -114,7 +118,7 @@ func (r *Replica) openExport(ctx context.Context, source model.NodeID) (export i
 		cancel()
 		return nil, nil, err
 	}
-	return pacedExportReader{ctx, response.Body}, func() {
+	return &exportReader{streamedWork{ctx: ctx, kibCost: catalogImportKiBCost}, response.Body}, func() {
 		defer cancel()
 		defer time.AfterFunc(transport.ShortTimeout, cancel).Stop()
 		defer response.Body.Close()

@@ -72,9 +72,11 @@ func (r *Replica) scanDatabases() error {
 		return err
 	}
 	hasCollections, isUnlisted := false, map[model.RepoID]bool{}
+	threads.BeginBlockingCall()
 	for _, id := range repodb.ListShardRepositories(r.config.DataDirectory, r.id) {
 		isUnlisted[id] = true
 	}
+	threads.EndBlockingCall()
 	cursor := databaseCursor{isSelected: func(repository *model.Repository) bool {
 		delete(isUnlisted, repository.State.ID)
 		hasCollections = hasCollections || repository.State.Collected.End > 0
@@ -122,7 +124,8 @@ func (r *Replica) scanDatabasePage(cursor *databaseCursor) error {
 		failpoint.WaitIfHeld(failpoint.DatabaseScan)
 	}
 	page = slices.DeleteFunc(page, func(stored model.LayerID) bool {
-		return waitForRepairCPU(r.ctx, databaseReadCost, 0) == nil && r.checkStoredDatabase(r.ctx, stored) == nil
+		return waitForRepairCPU(r.ctx, databaseReadCost, 0) == nil &&
+			threads.RunBlockingCall(func() error { return r.checkStoredDatabase(r.ctx, stored) }) == nil
 	})
 	r.store.databaseScanSlots.Release(1)
 	if len(page) > 0 {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/cluster/transport"
-	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/storage/diskspace"
@@ -29,6 +29,7 @@ import (
 
 // The receiver of a snapshot gets its small databases in batches, each with one request and one sync. The request
 // has repository ids. For each, the response has a little-endian size of 4 bytes and the source's file, or the size 0.
+// A size with emptyTablesFlag stands for a file that begins with the pages of a new database, and omits those.
 //
 // The receiver alone decides whether a file is right: it must be intact and have the effect that the snapshot's
 // catalog names. The same check lets it keep a local file. Whatever a batch does not settle is left to copyDatabases.
@@ -37,6 +38,9 @@ import (
 const (
 	databaseBatchPath = "/databases"
 	databaseBatchSize = 256
+	// tablesParameter has the result of getTablesChecksum, and allows emptyTablesFlag. Release f6cda109 ignores and omits it.
+	tablesParameter = "tables"
+	emptyTablesFlag = 1 << 31
 	// A batch buffers storeThresholdBytes of files in memory, and then writes and syncs them under Store.streamWriteSlot.
 	// That bounds the writeback that a sync of the log can wait for, however many batches run.
 	storeThresholdBytes = 1 << 20
@@ -46,13 +50,21 @@ const (
 	databaseReadCost  = 20 * time.Microsecond
 	journalVerifyCost = 10 * time.Microsecond
 	tablesVerifyCost  = 150 * time.Microsecond
-	databaseWriteCost = 50 * time.Microsecond
+	databaseWriteCost = 70 * time.Microsecond
 )
 
-// waitForRepairCPU precedes work of fixedCost on a file of byteCount bytes.
-func waitForRepairCPU(ctx context.Context, fixedCost time.Duration, byteCount int) error {
-	threads.RequestAll()
-	return limiter.Get().WaitForRepair(ctx, fixedCost+limiter.EstimateWriteCost(int64(byteCount)))
+// getTablesChecksum identifies the pages of a new database, which another release may write differently.
+var getTablesChecksum = sync.OnceValue(func() string { return fmt.Sprintf("%x", sha256.Sum256(repodb.GetEmptyTables())) })
+
+// receiveBuffers has values of databaseBatch.receivedContent, which would otherwise be most of a receiver's garbage.
+var receiveBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// countUniqueBytes omits the pages of a new database, which the fixed costs include.
+func countUniqueBytes(content []byte) int {
+	if repodb.HasEmptyTables(content) {
+		return len(content) - len(repodb.GetEmptyTables())
+	}
+	return len(content)
 }
 
 func estimateVerifyCost(content []byte) time.Duration {
@@ -69,23 +81,39 @@ func (s *Store) serveDatabaseBatch(w http.ResponseWriter, request *http.Request)
 		return errors.Join(err, fmt.Errorf("the request has %d bytes, expected up to %d ids of %d bytes", len(ids), databaseBatchSize, idSize))
 	}
 	writer := bufio.NewWriterSize(w, streamBufferBytes)
+	omitsTables := request.URL.Query().Get(tablesParameter) == getTablesChecksum()
 	var content []byte
 	for id := range slices.Chunk(ids, idSize) {
-		if content, err = repodb.ReadContent(s.config.DataDirectory, model.RepoID(id), content); err != nil {
+		if content, err = readDatabaseContent(s.config.DataDirectory, model.RepoID(id), content); err != nil {
 			content = content[:0] // serveDatabase sends the file or reports the cause.
 		}
-		transport.AbortStreamOnError(waitForRepairCPU(request.Context(), databaseReadCost, len(content)))
-		_, _ = writer.Write(binary.LittleEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(content)))) // The next write repeats an error.
-		_, err := writer.Write(content)
+		sent, flags := content, uint32(0)
+		if omitsTables && repodb.HasEmptyTables(content) {
+			sent, flags = content[len(repodb.GetEmptyTables()):], emptyTablesFlag
+		}
+		transport.AbortStreamOnError(waitForRepairCPU(request.Context(), databaseReadCost, len(sent)))
+		_, _ = writer.Write(binary.LittleEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(sent))|flags)) // The next write repeats an error.
+		_, err := writer.Write(sent)
 		transport.AbortStreamOnError(err)
 	}
 	transport.AbortStreamOnError(writer.Flush())
 	return nil
 }
 
+func readDatabaseContent(dataDirectory string, id model.RepoID, buffer []byte) ([]byte, error) {
+	threads.BeginBlockingCall()
+	defer threads.EndBlockingCall()
+	return repodb.ReadContent(dataDirectory, id, buffer)
+}
+
 // streamDatabases durably keeps or copies what it can of databases, and returns the others. stored has the paths
 // that the shard's directory and the incoming directory had before the call.
 func (r *Replica) streamDatabases(ctx context.Context, source model.NodeID, databases []model.LayerID, stored map[string]bool) (remaining []model.LayerID, err error) {
+	kept, err := durable.OpenBatch(repodb.GetShardDirectory(r.config.DataDirectory, r.id))
+	if err != nil {
+		return nil, err
+	}
+	defer kept.Close()
 	group, groupContext := errgroup.WithContext(ctx)
 	slots := r.store.getSourceSlots(source).databases
 	var mutex sync.Mutex
@@ -103,11 +131,16 @@ func (r *Replica) streamDatabases(ctx context.Context, source model.NodeID, data
 			mutex.Lock()
 			defer mutex.Unlock()
 			remaining = append(remaining, batch.remaining...)
+			for _, path := range batch.keptPaths {
+				kept.Add(path) // An earlier process may have died before it synced the file.
+			}
 			return err
 		})
 	}
-	err = group.Wait()
-	return remaining, err
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return remaining, kept.Sync()
 }
 
 // databaseBatch is the state of up to databaseBatchSize databases of a snapshot.
@@ -115,6 +148,7 @@ type databaseBatch struct {
 	*Replica
 	stored    map[string]bool
 	remaining []model.LayerID
+	keptPaths []string
 	content   []byte
 
 	// dataDirectory receives the copies.
@@ -130,13 +164,8 @@ type receivedFile struct {
 	size int
 }
 
-// keepStoredFiles syncs the local files that are right, and returns the databases whose file is absent, outdated or damaged.
+// keepStoredFiles adds the local files that are right to b.keptPaths, and returns the databases whose file is absent, outdated or damaged.
 func (b *databaseBatch) keepStoredFiles(ctx context.Context, layerIDs []model.LayerID) (missing []model.LayerID, err error) {
-	kept, err := durable.OpenBatch(repodb.GetShardDirectory(b.config.DataDirectory, b.id))
-	if err != nil {
-		return nil, err
-	}
-	defer kept.Close()
 	for _, layerID := range layerIDs {
 		path := repodb.GetPath(b.config.DataDirectory, layerID.Repo)
 		if incomingPath := repodb.GetPath(b.getIncomingDirectory(), layerID.Repo); b.stored[incomingPath] || b.stored[incomingPath+baseSuffix] {
@@ -147,16 +176,16 @@ func (b *databaseBatch) keepStoredFiles(ctx context.Context, layerIDs []model.La
 			missing = append(missing, layerID)
 			continue
 		}
-		b.content, err = repodb.ReadContent(b.config.DataDirectory, layerID.Repo, b.content)
-		if err := waitForRepairCPU(ctx, databaseReadCost+estimateVerifyCost(b.content), len(b.content)); err != nil {
+		b.content, err = readDatabaseContent(b.config.DataDirectory, layerID.Repo, b.content)
+		if err := waitForRepairCPU(ctx, databaseReadCost+estimateVerifyCost(b.content), countUniqueBytes(b.content)); err != nil {
 			return nil, err
 		}
 		if err == nil {
-			err = repodb.VerifyContent(b.content, layerID)
+			err = b.verifyContent(layerID)
 		}
 		switch status.GetCode(err) {
 		case "":
-			kept.Add(path) // An earlier process may have died before it synced the file.
+			b.keptPaths = append(b.keptPaths, path)
 			snapshotDatabaseCounter.WithLabelValues("kept").Inc()
 		case status.Corrupt:
 			missing = append(missing, layerID)
@@ -164,7 +193,11 @@ func (b *databaseBatch) keepStoredFiles(ctx context.Context, layerIDs []model.La
 			b.remaining = append(b.remaining, layerID)
 		}
 	}
-	return missing, kept.Sync()
+	return missing, nil
+}
+
+func (b *databaseBatch) verifyContent(layerID model.LayerID) error {
+	return threads.RunBlockingCall(func() error { return repodb.VerifyContent(b.content, layerID) })
 }
 
 // copyFiles leaves no unsynced file, unless the process ends.
@@ -173,7 +206,7 @@ func (b *databaseBatch) copyFiles(ctx context.Context, source model.NodeID, laye
 	for _, layerID := range layerIDs {
 		ids = append(ids, layerID.Repo[:]...)
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, databaseBatchPath, bytes.NewReader(ids))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, databaseBatchPath+"?"+tablesParameter+"="+getTablesChecksum(), bytes.NewReader(ids))
 	if err != nil {
 		return err
 	}
@@ -190,15 +223,21 @@ func (b *databaseBatch) copyFiles(ctx context.Context, source model.NodeID, laye
 		return err
 	}
 	defer func() { err = errors.Join(err, b.files.Close()) }()
+	buffer := receiveBuffers.Get().(*[]byte)
+	b.receivedContent = (*buffer)[:0]
+	defer func() {
+		*buffer = b.receivedContent
+		receiveBuffers.Put(buffer)
+	}()
 	reader := bufio.NewReaderSize(response.Body, streamBufferBytes)
 	for _, layerID := range layerIDs {
 		if err := b.readContent(reader); err != nil {
 			return status.Errorf(status.Unavailable, "read the database of repository %s from node %v: %v", layerID.Repo, source, err)
 		}
-		if err := waitForRepairCPU(ctx, estimateVerifyCost(b.content)+databaseWriteCost, len(b.content)); err != nil {
+		if err := waitForRepairCPU(ctx, estimateVerifyCost(b.content)+databaseWriteCost, countUniqueBytes(b.content)); err != nil {
 			return err
 		}
-		if repodb.VerifyContent(b.content, layerID) != nil || b.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil {
+		if b.verifyContent(layerID) != nil || b.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil {
 			b.remaining = append(b.remaining, layerID)
 			continue
 		}
@@ -235,12 +274,17 @@ func (b *databaseBatch) readContent(reader io.Reader) error {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return err
 	}
-	size := int(binary.LittleEndian.Uint32(header[:]))
+	field := binary.LittleEndian.Uint32(header[:])
+	if b.content = b.content[:0]; field&emptyTablesFlag != 0 {
+		b.content = append(b.content, repodb.GetEmptyTables()...)
+	}
+	start := len(b.content)
+	size := start + int(field&^emptyTablesFlag)
 	if size > repodb.MaxContentBytes {
 		return fmt.Errorf("the size is %d, expected at most %d", size, repodb.MaxContentBytes)
 	}
-	b.content = slices.Grow(b.content[:0], size)[:size]
-	_, err := io.ReadFull(reader, b.content)
+	b.content = slices.Grow(b.content, size-start)[:size]
+	_, err := io.ReadFull(reader, b.content[start:])
 	return err
 }
 
@@ -276,7 +320,7 @@ func (b *databaseBatch) writeFile(id model.RepoID, content []byte) error {
 				return err
 			}
 		}
-		return repodb.WriteContent(b.dataDirectory, id, content)
+		return threads.RunBlockingCall(func() error { return repodb.WriteContent(b.dataDirectory, id, content) })
 	})
 	if err == nil {
 		b.files.Add(path)

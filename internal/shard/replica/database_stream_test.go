@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable/durabletest"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 	"gitfleet/internal/worker/repodb"
@@ -239,4 +242,48 @@ func TestCopyDatabases_syncsAKeptFileOnALowDisk(t *testing.T) {
 		require.NoError(t, os.WriteFile(repodb.GetPath(r.config.DataDirectory, layerID.Repo), []byte(content), 0o600))
 		return r.copyDatabases(t.Context(), 1, []model.LayerID{layerID}, snapshotIndex)
 	})
+}
+
+func TestServeDatabaseBatch_omitsEmptyTablesOnlyIfTheReceiverHasTheSame(t *testing.T) {
+	f := newStreamFixture(t, 1)
+	id := model.NewRepoID(f.id)
+	creation := &actorapi.CheckpointRequest{Repo: id, FirstSeq: 1, Effects: [][]byte{layer.Encode(&layer.Effect{ID: 1})}}
+	isWritten, err := repodb.CreateWithJournal(f.sourceDirectory, creation)
+	require.NoError(t, err)
+	require.True(t, isWritten)
+	content, err := os.ReadFile(repodb.GetPath(f.sourceDirectory, id))
+	require.NoError(t, err)
+
+	source := &Store{config: Config{DataDirectory: f.sourceDirectory}}
+	for checksum, expectedSize := range map[string]int{"": len(content), "00": len(content), getTablesChecksum(): len(content) - len(repodb.GetEmptyTables())} {
+		response := httptest.NewRecorder()
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, databaseBatchPath+"?"+tablesParameter+"="+checksum, bytes.NewReader(id[:]))
+		require.NoError(t, source.serveDatabaseBatch(response, request))
+		require.Equal(t, 4+expectedSize, response.Body.Len())
+		batch := new(databaseBatch)
+		require.NoError(t, batch.readContent(response.Body))
+		require.Equal(t, content, batch.content)
+	}
+
+	f.databases = append(f.databases, model.LayerID{Repo: id, Seq: 1, EffectID: 1})
+	remaining, err := f.runStream()
+	require.NoError(t, err)
+	require.Empty(t, remaining)
+	stored, err := os.ReadFile(f.getPath(1))
+	require.NoError(t, err)
+	require.Equal(t, content, stored)
+}
+
+func TestStreamedWork_hasASpareProcessorOnlyBetweenTransfers(t *testing.T) {
+	work := streamedWork{ctx: t.Context()}
+	for range 2 {
+		_, err := work.transferBytes(func([]byte) (int, error) {
+			require.False(t, work.isRunning)
+			return 1, nil
+		}, nil)
+		require.NoError(t, err)
+		require.Positive(t, threads.CountBlockingCalls())
+	}
+	work.stop()
+	require.Eventually(t, func() bool { return threads.CountBlockingCalls() == 0 }, time.Minute, time.Millisecond)
 }

@@ -85,7 +85,7 @@ func (s *Store) removeDiscardedDirectory(ctx context.Context, directory string) 
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		_ = os.Remove(filepath.Join(directory, entry.Name()))
+		_ = durable.Remove(filepath.Join(directory, entry.Name()))
 	}
 	return s.removeDirectory(directory)
 }

@@ -62,6 +62,7 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 			hasCollections = hasCollections || repository.State.Collected.End > 0
 		}
 	})
+	export.stop()
 	if err == nil && newEpoch > 0 {
 		err = r.setAsideDroppedWrites(newEpoch, records)
 	}

@@ -57,6 +57,12 @@ func HasEmptyTables(prefix []byte) bool {
 	return err == nil && bytes.HasPrefix(prefix, template) // The header has the number of pages.
 }
 
+// GetEmptyTables returns the prefix that HasEmptyTables expects, or nil. The caller does not modify it.
+func GetEmptyTables() []byte {
+	template, _ := getTemplate() // CreateWithJournal reports the error.
+	return template
+}
+
 // VerifyContent is Verify for a file in memory. It fails with another code than status.Corrupt if the
 // tables are ahead of layerID, or if a later release may have written the file.
 func VerifyContent(content []byte, layerID model.LayerID) error {
