@@ -11,7 +11,7 @@ import (
 )
 
 // These follow deploy/haproxy.cfg. It waits 5 s for an answer, but only 500 ms for the new connection of each check, so
-// a timeout of 1 s drops a vanished machine about as early.
+// a timeout of 1 s drops a vanished machine about as early. They leave out its fastinter and leastconn, which not every balancer has.
 const (
 	checkInterval       = 500 * time.Millisecond
 	checkTimeout        = time.Second

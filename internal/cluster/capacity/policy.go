@@ -21,9 +21,9 @@ const (
 	// The delay of a node is the median of the means of delayWindowSteps steps, so up to 2.4 s of a stall and its backlog do not count.
 	delayWindowSteps = 9
 	// A node is slow above baseSlowDelay plus peerDelayFactor times the median of its peers.
-	// It has spare capacity below half of that, and is slow without any while it is withdrawn.
+	// It has spare capacity below half of that. Without clients, recoveryMargin replaces baseSlowDelay.
 	baseSlowDelay   = 3 * time.Millisecond
-	peerDelayFactor = 3
+	peerDelayFactor = 4
 	// Below minRequestRate requests a second at the median peer, leaderships are not what makes a node slow.
 	minRequestRate = 200
 	// hotShardFraction of the requests of the median peer is the most that a successor gets before its report
@@ -102,7 +102,7 @@ func (p *policy) runStep(delay, elapsed time.Duration, requestCounts map[model.S
 	lasting := min(delay, previousDelay, previousMedian) // The median alone stays high after the cause has ended.
 	maxDelay := p.slowDelay
 	if p.own.IsWithdrawn { // Clients return before leaderships.
-		maxDelay, p.holdStartStep = p.slowDelay/2, p.step
+		maxDelay, p.holdStartStep = recoveryMargin+peerDelayFactor*peerDelay, p.step
 	}
 	switch {
 	case !p.isLoaded:

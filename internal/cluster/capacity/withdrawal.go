@@ -11,23 +11,29 @@ import (
 const (
 	checksPerStep = 4
 	checkInterval = stepInterval / checksPerStep
-	// A node withdraws after minSlowChecks successive delays above baseWithdrawalDelay plus peerDelayFactor times the median of its peers.
-	minSlowChecks       = 3
-	baseWithdrawalDelay = 10 * time.Millisecond
-	// It returns after minRecoveredChecks in which its delay exceeds that of its peers, which serve its clients, by at most recoveryMargin.
+	// A node is overloaded after minSlowChecks successive delays above baseOverloadDelay plus peerDelayFactor times the median of its peers.
+	minSlowChecks     = 3
+	baseOverloadDelay = 10 * time.Millisecond
+	// It is degraded while its median delay and its latest one exceed both minDegradedDelay and degradedFactor times that of its peers.
+	minDegradedDelay = 5 * time.Millisecond
+	degradedFactor   = 2.5
+	// At most one in nodesPerWithdrawal of a node and its peers is withdrawn or silent. Degraded nodes leave half of that to overloaded ones.
+	nodesPerWithdrawal = 3
+
+	// A node returns after minRecoveredChecks in which its delay exceeds that of its peers, which serve its clients, by at most recoveryMargin.
 	minRecoveredChecks = 8
 	recoveryMargin     = time.Millisecond
 	// Not every cause shows without clients. So a withdrawal within relapseChecks of the previous one lasts at least holdFactor times as long.
 	relapseChecks = 64
 	holdFactor    = 4
-	// So that a rolling update proceeds, a withdrawal ends after maxWithdrawalChecks in any case, and the node stays ready for
-	// minReadyChecks. After longReadyPeriod such withdrawals in a row it outlasts the minReadySeconds of deploy/kubernetes.yaml.
+
+	// So that a rolling update proceeds, a withdrawal ends after maxWithdrawalChecks in any case. A degraded node stays ready for
+	// longReadyChecks, which outlasts the minReadySeconds of deploy/kubernetes.yaml. An overloaded one does so after every
+	// longReadyPeriod of those withdrawals, and otherwise for minReadyChecks.
 	maxWithdrawalChecks = 512
 	minReadyChecks      = 8
 	longReadyChecks     = 240
 	longReadyPeriod     = 8
-	// At most one in nodesPerWithdrawal of a node and its peers is withdrawn or silent.
-	nodesPerWithdrawal = 3
 )
 
 // withdrawal describes the current or the last one. report.IsWithdrawn tells which.
@@ -49,15 +55,11 @@ func (p *policy) runCheck(delay time.Duration, peers []report) {
 	w.check++
 	w.delays[w.check%minSlowChecks], p.own.Delay = delay, max(delay, p.medianDelay)
 	lasting, peerDelay := slices.Min(w.delays[:]), findServingDelay(peers, reportLifetime)
-	w.slowCount = extendStreak(w.slowCount, p.isLoaded && isTooSlowToServe(delay, peerDelay))
+	w.slowCount = extendStreak(w.slowCount, p.isLoaded && isOverloaded(delay, peerDelay))
 	if !p.own.IsWithdrawn {
-		// Two nodes can decide before they hear of each other's decision, but each knows the other's delay by then.
-		precedesThisNode := func(peer report) bool { return peer.Node < p.own.Node && isTooSlowToServe(peer.Delay, peerDelay) }
-		// When all nodes become slow together, only the reports that followed this node's first slow check show it.
-		if w.slowCount >= minSlowChecks && w.mayStart() && isWithinQuota(peers, precedesThisNode) &&
-			isTooSlowToServe(lasting, findServingDelay(peers, time.Duration(w.slowCount-1)*checkInterval)) {
-			w.start(lasting)
+		if p.needsReliefFromOverload(lasting, peerDelay, peers) || p.needsReliefFromDegradation(delay, peerDelay, peers) {
 			p.own.IsWithdrawn = true
+			w.start(max(lasting, p.medianDelay))
 		}
 		return
 	}
@@ -65,16 +67,29 @@ func (p *policy) runCheck(delay time.Duration, peers []report) {
 	w.worstDelay = max(w.worstDelay, lasting)
 	hasRecovered := length > w.holdChecks && w.slowCount == 0 && p.medianDelay <= peerDelay+recoveryMargin
 	w.recoveredCount = extendStreak(w.recoveredCount, hasRecovered || !p.isLoaded || peerDelay > w.worstDelay/2)
-	if w.recoveredCount >= minRecoveredChecks || length >= maxWithdrawalChecks || !isWithinQuota(peers, func(report) bool { return false }) {
+	if w.recoveredCount >= minRecoveredChecks || length >= maxWithdrawalChecks || !isWithinQuota(peers, nodesPerWithdrawal, func(report) bool { return false }) {
 		p.own.IsWithdrawn, w.endCheck, w.expiredCount = false, w.check, extendStreak(w.expiredCount, length >= maxWithdrawalChecks)
 	}
 }
 
-func (w *withdrawal) mayStart() bool {
+// needsReliefFromOverload takes the lowest delay of the last minSlowChecks.
+func (p *policy) needsReliefFromOverload(lasting, peerDelay time.Duration, peers []report) bool {
+	w, readyChecks := &p.withdrawal, minReadyChecks
 	if w.expiredCount > 0 && w.expiredCount%longReadyPeriod == 0 {
-		return w.check-w.endCheck >= longReadyChecks
+		readyChecks = longReadyChecks
 	}
-	return w.check-w.endCheck >= minReadyChecks
+	// Two nodes can decide before they hear of each other's decision, but each knows the other's delay by then.
+	precedesThisNode := func(peer report) bool { return peer.Node < p.own.Node && isOverloaded(peer.Delay, peerDelay) }
+	// When all nodes become slow together, only the reports that followed this node's first slow check show it.
+	return w.slowCount >= minSlowChecks && w.check-w.endCheck >= readyChecks && isWithinQuota(peers, nodesPerWithdrawal, precedesThisNode) &&
+		isOverloaded(lasting, findServingDelay(peers, time.Duration(w.slowCount-1)*checkInterval))
+}
+
+// needsReliefFromDegradation finds a machine that keeps up but often stalls, as when its host withholds CPU time.
+func (p *policy) needsReliefFromDegradation(delay, peerDelay time.Duration, peers []report) bool {
+	isSlower := func(peer report) bool { return peer.Delay >= p.medianDelay }
+	return p.isLoaded && min(delay, p.medianDelay) > max(minDegradedDelay, time.Duration(degradedFactor*float64(peerDelay))) &&
+		p.withdrawal.check-p.withdrawal.endCheck >= longReadyChecks && isWithinQuota(peers, 2*nodesPerWithdrawal, isSlower)
 }
 
 func (w *withdrawal) start(delay time.Duration) {
@@ -91,19 +106,19 @@ func extendStreak(count int, isExtended bool) int {
 	return 0
 }
 
-// isWithinQuota reports whether enough peers serve clients for this node to be withdrawn.
-func isWithinQuota(peers []report, mayWithdraw func(report) bool) bool {
+// isWithinQuota reports whether at most one in nodesPerAbsence nodes is absent if this one and those with mayWithdraw are.
+func isWithinQuota(peers []report, nodesPerAbsence int, mayWithdraw func(report) bool) bool {
 	absentCount := 1
 	for _, peer := range peers {
 		if peer.IsWithdrawn || peer.Delay == unknownDelay || mayWithdraw(peer) {
 			absentCount++
 		}
 	}
-	return absentCount*nodesPerWithdrawal <= len(peers)+1
+	return absentCount*nodesPerAbsence <= len(peers)+1
 }
 
-func isTooSlowToServe(delay, peerDelay time.Duration) bool {
-	return delay > baseWithdrawalDelay+peerDelayFactor*peerDelay
+func isOverloaded(delay, peerDelay time.Duration) bool {
+	return delay > baseOverloadDelay+peerDelayFactor*peerDelay
 }
 
 // findServingDelay returns the median delay of peers. One that is withdrawn, or whose report is older than maxAge, counts

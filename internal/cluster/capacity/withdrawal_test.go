@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -108,6 +109,34 @@ func TestPolicy_triesALastinglySlowNodeRarelyButLetsARollingUpdateProceed(t *tes
 			require.Equal(t, []any{false, 1.0}, []any{slow.own.IsWithdrawn, slow.own.LeaderShare})
 		}
 	}
+}
+
+// The delays are those of rented machines: about 2.5 ms, and up to 10 ms on a third of them, whatever they lead.
+func TestPolicy_withdrawsTheMostDegradedNodesAndKeepsTheirLeaderships(t *testing.T) {
+	c := newModeledCluster(1, 12, 192, 0.3)
+	c.hasLoadBalancer = true
+	for index, node := range c.nodes {
+		node.speed, node.timeSlice = 0.8, 20*time.Millisecond
+		if index < 4 {
+			node.timeSlice = []time.Duration{100, 90, 55, 45}[index] * time.Millisecond
+		}
+	}
+	withdrawnCounts, readyCount, maxReadyCount, checkCount := make([]int, len(c.nodes)), 0, 0, 0
+	c.runFor(time.Minute)
+	c.observeCheck = func() {
+		for index, node := range c.nodes {
+			if node.own.IsWithdrawn {
+				withdrawnCounts[index]++
+			}
+		}
+		readyCount = extendStreak(readyCount, !c.nodes[0].own.IsWithdrawn)
+		maxReadyCount, checkCount = max(maxReadyCount, readyCount), checkCount+1
+	}
+	c.runFor(10 * time.Minute)
+	require.Greater(t, min(withdrawnCounts[0], withdrawnCounts[1]), checkCount/2)
+	require.Less(t, slices.Max(withdrawnCounts[4:]), checkCount/100)
+	require.Greater(t, time.Duration(maxReadyCount)*checkInterval, 30*time.Second, "a rolling update")
+	require.LessOrEqual(t, c.countTransfers(), 2*16, "the shards of one node move away and back")
 }
 
 // Each node is slow now and then, independently of its leaderships.
