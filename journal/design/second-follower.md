@@ -47,7 +47,7 @@ A call that has lost is left to finish, because cancelling it would cost another
 A follower that has lost is asked second for a few seconds.
 
 A quiet 32-core machine ran [the slow-node scenario](leader-changes.md#measurements) at 6,000 operations/s, with one of 12 nodes at 40% of its core. The variants alternated three times. The host
-disturbed the first round. The new variants include the lists of leaders. Asking both was a switch in commit 391f2ca2, which is on no branch.
+disturbed the first round. The new variants include the lists of leaders. Commit 02125728 has the variant that asks both, and 3fec9f19 removes it.
 
 | | One follower, as before | The second after the delay | Both at once |
 |---|--:|--:|--:|
@@ -57,6 +57,10 @@ disturbed the first round. The new variants include the lists of leaders. Asking
 | The same in the next 7 s | 86; 75; 62 | 77; 59; 66 | 74; 52; 69 |
 
 Asking both cost 3 to 5% more CPU in each round, and did not shorten the tail. The delay asked twice for 0.14 reads in an operation.
+With 100 ms between nodes, a read, a fetch and a push take the same number of round trips as before.
+
+The first 5 s were worse in all three rounds. The slow node still leads then, so its own queue sets that p99. One guess is that it received more requests for its term: a follower that had lost was charged
+only the short actual wait, and was hardly avoided. It is now charged 25 ms. That change was made after these runs, and is not measured.
 
 Loopback has no round trip to save, so a model covered that. Each call takes a round trip with 10% of jitter, and 3% of the calls also stall for a mean of 30 ms. Cells are the p99 of the wait after the leader's
 response in ms, and the share of reads that ask twice.
