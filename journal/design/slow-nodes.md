@@ -5,6 +5,8 @@
 In [the run at full size](../measurements/full-size-main-job.md), five of 60 machines had less CPU time than the others. They kept their share of the
 leaderships, and set the tail and the throughput of the whole cluster. [Node health](node-health.md) sees only stalls of seconds, and takes a node out altogether.
 
+This is the first design. A node now [gives up its clients first](withdrawal.md), which also changed the thresholds and times below.
+
 ## Invariant
 
 Capacity only selects who is asked to lead and who is asked first. Every transfer is an ordinary one, after the usual checks of extents and disk space, and every
@@ -50,6 +52,8 @@ response, and asks the other follower if that is less than half. Both have the s
 With 8,192 shards, a gateway uses a route only every 15 s, and would learn of each of 680 transfers from the slow node itself. After one slow redirect, it therefore asks another
 replica first, once for each route. A redirect by such a replica does not count, or the mark would spread through a loaded cluster.
 
+The rule about slow redirects has since been replaced: [responses list new leaders](leader-changes.md), and [either follower confirms a read](second-follower.md).
+
 ## The slow node's own clients
 
 Without its leaderships, a node at 40% speed was still saturated by the handshakes and requests of its own clients.
@@ -59,7 +63,7 @@ Without its leaderships, a node at 40% speed was still saturated by the handshak
 | Refuse sooner than the limiter's 2 s | Not done. A refusal costs a third of an operation, Git does not retry, and a balancer that counts connections would send more |
 | Redirect the client | Behind a load balancer, the other nodes' URLs may be unreachable |
 | Unready while slow | A node that is only somewhat slow would block rolling updates for ever |
-| **Unready for a doubling time, if it leads nothing, is still slow, and refuses** | Chosen |
+| **Unready for a doubling time, if it leads nothing, is still slow, and refuses** | Chosen, and since [replaced](withdrawal.md) |
 
 ## Measurements
 
@@ -84,8 +88,6 @@ its core. The figures are for 14 to 18 s that began 5 to 6 s after the slowdown,
 
 ## What remains
 
-- For the first 4 s nothing has changed, and the slow gateway holds up to 1,500 connections for seconds. Deciding sooner needs fresher reports, as the model's first finding shows.
-- Without a load balancer, the slow gateway keeps refusing. With one, its clients suffer again for some seconds at the end of each withdrawal.
-- Each gateway repeats its first read of a transferred shard, because the term has changed. That is probably most of the remaining repeated reads.
+- Without a load balancer, the slow gateway keeps refusing. [The later design](withdrawal.md#what-remains) lists what remains with one.
 - The probe sees the node's process. A node whose workers or disk alone are slow keeps its leaderships.
 - A hot shard stays even on a machine that is slow for another reason.

@@ -7,6 +7,7 @@ import (
 
 // A node that is much slower than its peers withdraws: it asks load balancers and proxies to avoid it. That costs
 // nothing and is undone as quickly, so it needs far less evidence than the transfer of leaderships, and precedes it.
+// See journal/design/withdrawal.md.
 
 const (
 	checksPerStep = 4
