@@ -163,6 +163,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Delta cycles and the protocol version](design/valid-packs.md)
 - [Old extent files are verified against their records, and old tokens end with their cluster](design/verifying-old-extent-files.md)
 - [Other waits for one particular peer](design/waits-for-one-peer.md)
+- [A slow node gives up its clients first](design/withdrawal.md)
 - [Slots that bind only while the processors are busy](design/work-conserving-slots.md)
 - [Worker CPU in the main job](design/worker-cpu.md)
 - [Memory of workers and of a node](design/worker-memory.md)
@@ -584,6 +585,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Paced demotions left most shards exposed to a second crash](bugs/slow-demotions.md)
 - [A slow node declared its connections faulty during a repair](bugs/slow-handshakes-are-no-fault.md)
 - [A drain onto a node with very slow syncs stalls under steady writes](bugs/slow-learner-never-caught-up.md)
+- [A slow node kept its clients, and leaderships followed short stalls](bugs/slow-node-holds-clients.md)
 - [A slow node killed its workers as hung](bugs/slow-node-kills-worker.md)
 - [The kernel closed the connection of a slow reader](bugs/slow-reader-disconnected.md)
 - [A slow reader held a worker once the buffers were full](bugs/slow-reader-holds-worker.md)

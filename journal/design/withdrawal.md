@@ -68,7 +68,7 @@ diverts clients before any check fails. These are single runs of three nodes wit
 | **And a shared `zone`** | 1,212 |
 | `gitfleet proxy`, in two runs; at 82693f47 | 1,262 and 299; 713 |
 
-So the proxy's gain is not shown. With three nodes and two proxies, a route is corrected within a moment anyway. The peaks near 1 s mostly coincided with the transfers. `inter` stays at 500 ms, because it
+So the proxy's gain is not shown. With three nodes and two proxies, a route is corrected within a moment anyway. The peaks near 1 s mostly came 3 to 5 s after the slowdown, when the leaderships move. `inter` stays at 500 ms, because it
 is also the timeout of a check's connection. The readiness probe of Kubernetes now needs 1 to 2 s instead of 4 to 6.
 
 ## Leaderships
@@ -86,7 +86,7 @@ have less than half of their CPU. The model does not charge for a transfer. Cell
 The run at full size had 13 transfers an hour, like the third row. The second row showed a fault of the first design: every stall doubled a node's hold, until most shares were 0 and a slow node
 found no successor. A hold now doubles only if the leaderships' return was soon followed by slowness. That costs more transfers in that row.
 
-| Evidence for a transfer, with changes every minute | Transfers an hour | Requests whose owner has a backlog, % |
+| Evidence for a transfer, in an intermediate version with changes every minute | Transfers an hour | Requests whose owner has a backlog, % |
 |---|--:|--:|
 | Median of 5 steps | 9.2 | 0.35 |
 | **Of 9** | 8.7 | 0.45 |
