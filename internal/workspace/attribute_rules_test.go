@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/prerequisite"
 )
 
 const addLocalRule = "mkdir -p .git/info; printf '*.key filter=cipher' > .git/info/attributes; "
@@ -53,4 +55,14 @@ func TestRestore_filtersASaveOfVersion2ByTheAttributesOfTheClone(t *testing.T) {
 	ref := source.save().Ref
 	origin.run(`git update-ref ` + ref + ` $(git cat-file commit ` + ref + ` | sed 's/^version 3$/version 2/; /^details /d' | git hash-object -w -t commit --stdin)`)
 	origin.clone(cipherOptions).requireRestore(source, false)
+}
+
+func TestSave_omitsAFilteredFileWhoseNameGitRefuses(t *testing.T) {
+	prerequisite.RequireProgram(t, "git-lfs")
+	origin := startTest(t)
+	source := origin.clone(cipherOptions + " " + lfsOptions)
+	source.run(`printf '*.key filter=cipher\n*.bin filter=lfs\n' > .gitattributes; mkdir .GIT; echo secret > .GIT/a.key; echo weights > .GIT/a.bin; echo secret > a.key`)
+	require.Contains(t, strings.Join(source.save().Omitted, "\n"), invalidNameDescription)
+	source.run("rm -r .GIT")
+	origin.clone(cipherOptions+" "+lfsOptions).requireRestore(source, false)
 }
