@@ -103,7 +103,7 @@ func Open(config Config) (*Host, error) {
 	log, err := wal.Open(wal.Config{
 		Directory:      config.Directory,
 		SegmentBytes:   checkpointBytes / segmentsPerCheckpoint,
-		NeedsAsyncSync: func() bool { return threads.GetCount() == 1 },
+		NeedsAsyncSync: threads.NeedsAsyncIO,
 		OnRecord:       replay.AddRecord,
 		OnCorruption: func(offset uint64) {
 			corruptionsTotal.Inc()

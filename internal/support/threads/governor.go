@@ -26,10 +26,12 @@ const (
 	// A process that uses less than idleUsage CPUs gains nothing from fewer threads. It keeps all of
 	// them for the next burst, and is sampled less often.
 	idleUsage = 0.05
-	// Up to maxSingleThreadUsage CPUs, one thread saves every wake-up. Several threads wake each other
-	// anyway, so a higher usage gets threadsPerCPU, at which goroutines rarely wait.
-	maxSingleThreadUsage = 0.7
+	// Up to maxSingleThreadUsage CPUs, one thread saves every wake-up. Above it, one thread needs too long for the
+	// backlog of a stall, so a higher usage gets threadsPerCPU, at which goroutines rarely wait.
+	maxSingleThreadUsage = 0.45
 	threadsPerCPU        = 2
+	// maxAsyncIOThreadCount is the highest count beside which a lasting spare processor costs more than asynchronous I/O.
+	maxAsyncIOThreadCount = 2
 	// Threads are saturated above saturatedUsage CPUs each.
 	saturatedUsage = 0.9
 	// usageGain is the weight of one sample in the average usage.
@@ -53,6 +55,8 @@ var (
 	longWorkSignal = wait.NewSignal()
 	// GOMAXPROCS is the sum of these, which are 0 in a process without a governor.
 	currentCount, currentSpareCount atomic.Int64
+	// prefersAsyncIO is the last result of policy.prefersAsyncIO.
+	prefersAsyncIO atomic.Bool
 )
 
 // GetCount returns GOMAXPROCS without the spare processors of blocking calls.
@@ -60,6 +64,9 @@ func GetCount() int { return cmp.Or(int(currentCount.Load()), GetLimit()) }
 
 // IsAtLimit reports whether the process may use all of its CPUs.
 func IsAtLimit() bool { return GetCount() >= GetLimit() }
+
+// NeedsAsyncIO reports whether a frequent wait for the disk should be asynchronous instead of a blocking call.
+func NeedsAsyncIO() bool { return GetCount() == 1 || prefersAsyncIO.Load() }
 
 // RequestAll raises GOMAXPROCS to the limit for at least singleThreadHold. It precedes each step that computes
 // for milliseconds, which would otherwise delay every request. It does not block. See also RunBlockingCall.
@@ -96,10 +103,14 @@ func (p *policy) computeThreadCount(latest sample, currentCount int) int {
 	if p.averageUsage <= maxSingleThreadUsage {
 		return 1
 	}
-	return min(int(math.Ceil(p.averageUsage*threadsPerCPU)), p.limit)
+	return min(max(int(math.Ceil(p.averageUsage*threadsPerCPU)), threadsPerCPU), p.limit)
 }
 
 func (p *policy) isIdle() bool { return p.averageUsage < idleUsage }
+
+func (p *policy) prefersAsyncIO(threadCount int) bool {
+	return threadCount <= maxAsyncIOThreadCount && !p.isIdle()
+}
 
 // governor combines the choice of the policy with RequestAll and the blocking calls.
 type governor struct {
@@ -134,6 +145,7 @@ func Govern(ctx context.Context) {
 		g.spares.recordSample(blockingCalls.takeCallTime(), endTime.Sub(startTime))
 		startTime, startCPUTime = endTime, endCPUTime
 		g.sampledCount = p.computeThreadCount(latest, GetCount())
+		prefersAsyncIO.Store(p.prefersAsyncIO(g.sampledCount))
 		g.updateThreadCount()
 		g.updateSpareCount()
 	}
@@ -192,6 +204,7 @@ func (g *governor) updateSpareCount() {
 func restoreLimit() {
 	blockingCalls.tolerateAll()
 	currentSpareCount.Store(0)
+	prefersAsyncIO.Store(false)
 	setThreadCount(GetLimit())
 }
 
