@@ -569,6 +569,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A salvage reported success for a guessed lineage](bugs/salvage-guessed-lineage.md)
 - [A salvage trusted versions that no record described](bugs/salvage-inferred-versions.md)
 - [A salvage saved a purged parent without its objects](bugs/salvage-of-a-final-version.md)
+- [A writer that fell behind its schedule never caught up](bugs/scheduled-writer-never-catches-up.md)
 - [`search` could not find a carriage return](bugs/search-carriage-return.md)
 - [A search refused text that is not UTF-8](bugs/search-for-invalid-utf8.md)
 - [A search for U+FFFD matched invalid bytes](bugs/search-for-replacement-character.md)

@@ -13,6 +13,13 @@ import (
 // commandCost is that of the requests of one Git command, between which a client does not pause.
 const commandCost = 4 * RequestCost
 
+// One pause earns at most maxPauseCredit, so idle repositories save no burst. Many pauses add up to maxClientCredit,
+// with which a client that has a schedule makes up for a stall of seconds.
+const (
+	maxPauseCredit  = 2 * commandCost
+	maxClientCredit = 100 * commandCost
+)
+
 // loopingFamily gives all repositories of a namespace whose clients do not pause the share of one family.
 const loopingFamily = ^uint64(0)
 
@@ -97,7 +104,7 @@ func (t *clientTable) chargeRequest(name uint64, cost, now time.Duration) (famil
 	account := t.lockOrOpenAccount(name, limit, now)
 	defer account.mutex.Unlock()
 	if account.runningCount == 0 {
-		account.credit = min(account.credit+scaleDuration(max(now-account.idleAt, 0), maxRepositoryShare), 2*commandCost)
+		account.credit = min(account.credit+min(scaleDuration(max(now-account.idleAt, 0), maxRepositoryShare), maxPauseCredit), maxClientCredit)
 	}
 	account.runningCount++
 	if account.credit < RequestCost {

@@ -138,3 +138,26 @@ func TestLimiter_BeginClientRequest_burstOfNewLFSClientsDoesNotDelayGit(t *testi
 		require.Zero(t, wait)
 	})
 }
+
+// The writer of a parent sends its pushes on a schedule. If catching up made it wait, it would never pause again.
+func TestLimiter_BeginClientRequest_regularClientCatchesUpAfterAStall(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		const period, requestLatency, stallDuration = 33 * time.Millisecond, 5 * time.Millisecond, 2 * time.Second
+		s.startCongestion()
+		s.startClients(maxAddedDelay, listKeys("a", 1, 50)...)
+		key, next := scheduler.NewKey("a/parent"), time.Now()
+		for index := range 600 {
+			if time.Sleep(time.Until(next)); index == 300 {
+				time.Sleep(stallDuration)
+			}
+			for range 2 {
+				request, err := s.BeginClientRequest(s.ctx, key, 1)
+				require.NoError(t, err)
+				time.Sleep(requestLatency)
+				request.End()
+			}
+			next = next.Add(period)
+		}
+		require.Less(t, time.Since(next), period)
+	})
+}

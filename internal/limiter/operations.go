@@ -49,7 +49,7 @@ func (b *operationBacklog) endWindow(now, elapsed time.Duration, length int) {
 	isShort := elapsed > sustainedLoadWindow || 2*b.backloggedCount <= b.checkedCount
 	if b.peakLength = max(b.peakLength, length); isShort {
 		b.peakLength = length
-	} else if now-b.shortAt > sustainedLoadWindow && !b.isStanding.Load() && float64(length) < float64(b.peakLength)*(1-gain) {
+	} else if now-b.shortAt > sustainedLoadWindow && !b.isStanding.Load() && float64(length) < float64(b.peakLength)*(1-2*gain) {
 		// The node serves more than arrives. Near its capacity, it needs many seconds to make up for a stall.
 		b.shortAt, b.peakLength = now-sustainedLoadWindow/2, length
 	}

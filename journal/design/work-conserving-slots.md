@@ -16,7 +16,7 @@ its request waits for the network or for an owner. So the gateway's throughput w
 |---|---|---|
 | While requests wait for a slot, the runtime's count of runnable goroutines is read every millisecond. If it is at most one for each processor, the 16 oldest slots for each CPU stop counting | Their holders evidently wait elsewhere, and the oldest are those of a slow owner. A stall costs only its own samples, whereas it dominates a mean | `TestController_slowOwnerTakesNoSlotsFromOthersWhileTheProcessorIsIdle` |
 | An owner's backlog of pushes no longer cuts the slots of its gateway | Most of those requests go to other owners. The owner still refuses new commands itself | |
-| A backlog that has shrunk by an eighth gets another second | At 80% load, a stall of 0.5 s takes 2 s to make up for | `TestController_backlogThatShrinksIsNotOverload` |
+| A backlog that has shrunk by a quarter gets another second | At 80% load, a stall of 0.5 s takes 2 s to make up for | `TestController_backlogThatShrinksIsNotOverload` |
 | The limit on new names carries over what a stall has left unused | To one of 100 gateways nearly every repository is new. The requests after a stall exceeded twice the usual rate, and waited at the minimum rate of elastic work. This was found by reading | `TestLimiter_BeginClientRequest_newRepositoriesThatAStallPostponedKeepTheirCredit` |
 
 ## Options
@@ -37,6 +37,20 @@ Cells list each run of 10 s. The machine's load changed between the two groups.
 - **Idle time in `/proc/stat`** was not built. It misses the quota of a cgroup and a paused process, and so would end the protection of exactly the nodes that need it.
 - **A quantum that follows the mean delay** was not built, because stalls dominate that mean.
 - At three times the peak, 5% of the samples found no runnable goroutine, so the slots still bind under overload.
+
+## Overload
+
+`bench overload` alternated on three nodes that shared two vCPUs of a busy machine, with windows of 6 s after 4 s. A backlog then got its further second for shrinking by an eighth.
+
+| Each run | Before | After |
+|---|--:|--:|
+| Peak, operations/s | 2,090, 1,753, 1,890 | 2,114, 2,365, 2,327 |
+| At three times the peak: completed a second | 1,809, 2,122, 1,998 | 2,154, 2,147, 2,399 |
+| Push p99 there, ms | 260, 172, 201 | 252, 248, 190 |
+| 1,024 clients in a closed loop: push p99, ms | 274, 311, 270 | **1,589, 1,196,** 291 |
+
+The clients of a closed loop wander between the gateways, so some backlogs shrank by chance, and all clients collected at the last gateway that did not refuse. Hence the quarter. With it, the last
+second with a p99 above 1 s was the fifth, third and fifth of such a load, against the fourth, fourth and third before. **That later start of the refusals is the cost.**
 
 ## Wrong guess
 
