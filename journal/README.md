@@ -221,6 +221,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Abandoned requests paid for long calls that the limiter had not granted](bugs/abandoned-calls-bypass-limiter.md)
 - [Abandoned content reads held the exclusive workers](bugs/abandoned-content-reads.md)
 - [Abandoned archives were still built, long after their token was revoked](bugs/abandoned-derived-builds.md)
+- [Abandoned reads kept waiting at the gateway, and their repository's requests were refused](bugs/abandoned-reads-wait-at-the-gateway.md)
 - [A merge or revert refused an admitted object](bugs/admitted-object-refused.md)
 - [The advance of force-recover broke forks, served a pruned secret and repeated a write](bugs/advance-of-force-recover.md)
 - [An amended copy suppressed its original](bugs/amended-copy.md)

@@ -14,6 +14,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/gateway/gitservice"
+	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/panics"
@@ -76,6 +77,14 @@ func writeJSONError(writer http.ResponseWriter, err error) (statusCode int) {
 	return statusCode
 }
 
+// admitRoute ends the wait of a read whose client has disconnected. Its backlog would delay or refuse the repository's later requests.
+func (c *call) admitRoute() error {
+	if c.request.Method == http.MethodGet && !c.Class.IsFeed { // The connection of a waiting feed can be evicted.
+		defer httpserver.CancelOnDisconnect(c.writer)()
+	}
+	return c.Admit(c.ctx, gitservice.Load{SharedCost: estimateCost(c)})
+}
+
 func (s *Server) serveRoute(c *call, route *route) error {
 	if err := s.authorizeCall(c, route); err != nil {
 		return err
@@ -84,7 +93,7 @@ func (s *Server) serveRoute(c *call, route *route) error {
 		return s.git.PaceError(c.ctx, err)
 	}
 	defer c.Release()
-	if err := c.Admit(c.ctx, gitservice.Load{SharedCost: estimateCost(c)}); err != nil {
+	if err := c.admitRoute(); err != nil {
 		return err
 	}
 	if err := c.refuseBodyFields(); err != nil {
