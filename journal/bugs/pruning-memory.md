@@ -37,3 +37,24 @@ The whole stress run then passed three times of three, in 82 to 117 s with its p
 
 **What remains.** The work still grows with the square of the number of such updates, because the key of `refs` starts with the name, so each update rewrites every page.
 Another key would be a new stored form. Larger batches need more of a worker's memory. Pruning only in the last batch was not built: it would save reads, but no writes.
+
+## One update for many effects did not shorten them
+
+The commit "Extend an update of the tables in proportion to its database" let one call of a worker take effects of up to a quarter of the database's size.
+The worker read them from the log in batches, and verified and pruned once, so the number of passes grew only with the logarithm of the backlog.
+The next commit, "Return to one update of the tables for each batch", removed it.
+
+Each update changed 8,000 refs of about 970 bytes, and a fork followed it. Both builds ran at the same time on five cores, at load averages of 44 to 63. Each cell is one run.
+The calls and the CPU time include those of the pushes. No worker was killed.
+
+| | 16 updates, three nodes: before | Extended | 32 updates, one node: before | Extended |
+| --- | --: | --: | --: | --: |
+| Exclusive calls | 64 | 31 | 64 | 39 |
+| CPU time of workers, s | 136 | 105 | 152 | 102 |
+| Until the log was below 24 MiB, s | 111 | 122 | 172 | 176 |
+| Database file, MiB | 476 | 586 | 953 | 1,241 |
+
+Wrong guess: that the repeated passes were most of the time. Without them the workers waited instead. That was not traced. A likely cause is that a long call's own pages
+count against the worker's cgroup and are read again from the disk, whereas the node prefetches the file between short calls. A fix probably needs a key of `refs` that keeps one update's rows together.
+
+`TestCheckpoint_updatesALargeDatabaseOnceForSeveralBatchesOfEffects` shows the repeated passes as an expected failure.

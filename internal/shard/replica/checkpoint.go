@@ -160,17 +160,14 @@ func (r *Replica) preserveEffects(request *actorapi.CheckpointRequest) error {
 func (r *Replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdate) error {
 	return r.writeEffectBatches(ctx, update, func(request *actorapi.CheckpointRequest) error {
 		isWritten, err := repodb.AppendEffects(r.config.DataDirectory, request)
-		if isWritten || err != nil {
-			return err
+		if !isWritten && err == nil {
+			err = r.updateTables(ctx, request)
 		}
-		if err := r.extendTableUpdate(ctx, request, update.Effects.Skip(update.Effects.CountThrough(request.FirstSeq-1))); err != nil {
-			return err
-		}
-		return r.updateTables(ctx, request)
+		return err
 	})
 }
 
-// writeEffectBatches calls write, with the database locked, for each batch of the effects of update. write may extend its batch.
+// writeEffectBatches calls write, with the database locked, for each batch of the effects of update.
 func (r *Replica) writeEffectBatches(ctx context.Context, update catalog.DatabaseUpdate, write func(*actorapi.CheckpointRequest) error) error {
 	defer r.lockDatabase(update.Repo).Unlock()
 	for logged := update.Effects; len(logged.Indexes) > 0; {
@@ -188,7 +185,7 @@ func (r *Replica) writeEffectBatches(ctx context.Context, update catalog.Databas
 		if err := write(request); err != nil {
 			return err
 		}
-		logged = logged.Skip(request.CountEffects())
+		logged = logged.Skip(len(effects))
 	}
 	return nil
 }

@@ -44,11 +44,7 @@ func (r *Replica) updateTables(ctx context.Context, request *actorapi.Checkpoint
 	err := r.setRetention(request)
 	if err == nil {
 		repodb.PrefetchForCheckpoint(ctx, r.config.DataDirectory, request.Repo)
-		call := worker.Call[actorapi.CheckpointRequest, actorapi.Empty]
-		if len(request.EffectIndexes) > 0 { // The pool cannot see the sizes of those effects.
-			call = worker.CallExclusive
-		}
-		_, err = call(ctx, r.config.Workers, request.Repo, actorapi.Checkpoint, request)
+		_, err = worker.Call(ctx, r.config.Workers, request.Repo, actorapi.Checkpoint, request)
 	}
 	return err
 }

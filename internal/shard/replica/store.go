@@ -107,7 +107,6 @@ func (s *Store) RegisterMethods(workerMux *transport.Mux) {
 	network.HandleHTTP("POST "+databaseBatchPath, transport.StreamHandler(s.serveDatabaseBatch))
 
 	actorapi.ReadEffects.Handle(workerMux, s.readEffects)
-	actorapi.ReadLoggedEffects.Handle(workerMux, s.readEffectsAtIndexes)
 	actorapi.ReadLoggedRows.Handle(workerMux, s.readLoggedRows)
 }
 

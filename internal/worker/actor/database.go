@@ -34,14 +34,7 @@ func (h *Host) Checkpoint(ctx context.Context, request *actorapi.CheckpointReque
 	if err := budget.FromContext(ctx).Spend(h.getDatabaseSize(request.Repo)); err != nil {
 		return nil, err
 	}
-	readRows := func(extent model.Extent) ([]byte, error) { return h.readLoggedRows(ctx, request, extent) }
-	return nil, repodb.CheckpointFromLog(h.dataDirectory, request, readRows, func(indexes []uint64) ([][]byte, error) {
-		response, err := actorapi.ReadLoggedEffects.Call(ctx, h.node, &actorapi.LoggedEffectsRequest{Repo: request.Repo, Indexes: indexes})
-		if err != nil {
-			return nil, err
-		}
-		return response.Effects, nil
-	})
+	return nil, repodb.Checkpoint(h.dataDirectory, request, func(extent model.Extent) ([]byte, error) { return h.readLoggedRows(ctx, request, extent) })
 }
 
 func (h *Host) readLoggedRows(ctx context.Context, request *actorapi.CheckpointRequest, extent model.Extent) ([]byte, error) {

@@ -289,9 +289,6 @@ type CheckpointRequest struct {
 	Repo     model.RepoID
 	FirstSeq uint64
 	Effects  [][]byte
-	// EffectIndexes replaces Effects by their log indexes, if they would not fit in a worker together.
-	// The database must then end before FirstSeq.
-	EffectIndexes []uint64
 	// RowIndexes locates the effects that add row extents.
 	RowIndexes []SeqIndex
 	// PinnedSeqs lists, in ascending order, the snapshots that must stay exportable
@@ -304,15 +301,6 @@ type CheckpointRequest struct {
 	// SizeBytes is that of the repository's record.
 	SizeBytes      int64
 	ClusterVersion model.ClusterVersion
-}
-
-// CountEffects returns the number of effects from FirstSeq.
-func (r *CheckpointRequest) CountEffects() int { return len(r.Effects) + len(r.EffectIndexes) }
-
-// LoggedEffectsRequest names consecutive effects of Repo by their log indexes.
-type LoggedEffectsRequest struct {
-	Repo    model.RepoID
-	Indexes []uint64
 }
 
 // SeqIndex is the log index of the effect at Seq.

@@ -13,9 +13,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckpointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 9
 	// string "Repo"
-	o = append(o, 0x8a, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x89, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -30,26 +30,20 @@ func (z *CheckpointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Effects {
 		o = msgp.AppendBytes(o, z.Effects[za0001])
 	}
-	// string "EffectIndexes"
-	o = append(o, 0xad, 0x45, 0x66, 0x66, 0x65, 0x63, 0x74, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.EffectIndexes)))
-	for za0002 := range z.EffectIndexes {
-		o = msgp.AppendUint64(o, z.EffectIndexes[za0002])
-	}
 	// string "RowIndexes"
 	o = append(o, 0xaa, 0x52, 0x6f, 0x77, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.RowIndexes)))
-	for za0003 := range z.RowIndexes {
+	for za0002 := range z.RowIndexes {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.RowIndexes[za0003].Seq)
-		o = msgp.AppendUint64(o, z.RowIndexes[za0003].Index)
+		o = msgp.AppendUint64(o, z.RowIndexes[za0002].Seq)
+		o = msgp.AppendUint64(o, z.RowIndexes[za0002].Index)
 	}
 	// string "PinnedSeqs"
 	o = append(o, 0xaa, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x53, 0x65, 0x71, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedSeqs)))
-	for za0004 := range z.PinnedSeqs {
-		o = msgp.AppendUint64(o, z.PinnedSeqs[za0004])
+	for za0003 := range z.PinnedSeqs {
+		o = msgp.AppendUint64(o, z.PinnedSeqs[za0003])
 	}
 	// string "Collected"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x65, 0x64)
@@ -131,75 +125,56 @@ func (z *CheckpointRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "EffectIndexes":
+		case "RowIndexes":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EffectIndexes")
-				return
-			}
-			if cap(z.EffectIndexes) >= int(zb0003) {
-				z.EffectIndexes = (z.EffectIndexes)[:zb0003]
-			} else {
-				z.EffectIndexes = make([]uint64, zb0003)
-			}
-			for za0002 := range z.EffectIndexes {
-				z.EffectIndexes[za0002], bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "EffectIndexes", za0002)
-					return
-				}
-			}
-		case "RowIndexes":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RowIndexes")
 				return
 			}
-			if cap(z.RowIndexes) >= int(zb0004) {
-				z.RowIndexes = (z.RowIndexes)[:zb0004]
+			if cap(z.RowIndexes) >= int(zb0003) {
+				z.RowIndexes = (z.RowIndexes)[:zb0003]
 			} else {
-				z.RowIndexes = make([]SeqIndex, zb0004)
+				z.RowIndexes = make([]SeqIndex, zb0003)
 			}
-			for za0003 := range z.RowIndexes {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0002 := range z.RowIndexes {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RowIndexes", za0003)
+					err = msgp.WrapError(err, "RowIndexes", za0002)
 					return
 				}
-				if zb0005 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+				if zb0004 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
 					return
 				}
-				z.RowIndexes[za0003].Seq, bts, err = msgp.ReadUint64Bytes(bts)
+				z.RowIndexes[za0002].Seq, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RowIndexes", za0003, "Seq")
+					err = msgp.WrapError(err, "RowIndexes", za0002, "Seq")
 					return
 				}
-				z.RowIndexes[za0003].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				z.RowIndexes[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RowIndexes", za0003, "Index")
+					err = msgp.WrapError(err, "RowIndexes", za0002, "Index")
 					return
 				}
 			}
 		case "PinnedSeqs":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PinnedSeqs")
 				return
 			}
-			if cap(z.PinnedSeqs) >= int(zb0006) {
-				z.PinnedSeqs = (z.PinnedSeqs)[:zb0006]
+			if cap(z.PinnedSeqs) >= int(zb0005) {
+				z.PinnedSeqs = (z.PinnedSeqs)[:zb0005]
 			} else {
-				z.PinnedSeqs = make([]uint64, zb0006)
+				z.PinnedSeqs = make([]uint64, zb0005)
 			}
-			for za0004 := range z.PinnedSeqs {
-				z.PinnedSeqs[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0003 := range z.PinnedSeqs {
+				z.PinnedSeqs[za0003], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PinnedSeqs", za0004)
+					err = msgp.WrapError(err, "PinnedSeqs", za0003)
 					return
 				}
 			}
@@ -256,7 +231,7 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 	for za0001 := range z.Effects {
 		s += msgp.BytesPrefixSize + len(z.Effects[za0001])
 	}
-	s += 14 + msgp.ArrayHeaderSize + (len(z.EffectIndexes) * (msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize + (len(z.RowIndexes) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 10 + z.Collected.Msgsize() + 12
+	s += 11 + msgp.ArrayHeaderSize + (len(z.RowIndexes) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 10 + z.Collected.Msgsize() + 12
 	if z.GarbageMark == nil {
 		s += msgp.NilSize
 	} else {
@@ -2348,87 +2323,6 @@ func (z *ListRefsRequest) Msgsize() (s int) {
 	for za0002 := range z.Candidates {
 		s += z.Candidates[za0002].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *LoggedEffectsRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Repo"
-	o = append(o, 0x82, 0xa4, 0x52, 0x65, 0x70, 0x6f)
-	o, err = z.Repo.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Repo")
-		return
-	}
-	// string "Indexes"
-	o = append(o, 0xa7, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Indexes)))
-	for za0001 := range z.Indexes {
-		o = msgp.AppendUint64(o, z.Indexes[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *LoggedEffectsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Repo":
-			bts, err = z.Repo.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Repo")
-				return
-			}
-		case "Indexes":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Indexes")
-				return
-			}
-			if cap(z.Indexes) >= int(zb0002) {
-				z.Indexes = (z.Indexes)[:zb0002]
-			} else {
-				z.Indexes = make([]uint64, zb0002)
-			}
-			for za0001 := range z.Indexes {
-				z.Indexes[za0001], bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Indexes", za0001)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *LoggedEffectsRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 8 + msgp.ArrayHeaderSize + (len(z.Indexes) * (msgp.Uint64Size))
 	return
 }
 

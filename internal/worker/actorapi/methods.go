@@ -45,8 +45,6 @@ var (
 	ReadEffects = transport.NewMethod[EffectsRequest, EffectsResponse](80)
 	// ReadLoggedRows returns the bytes of a row extent, also if its repository has been released since.
 	ReadLoggedRows = transport.NewMethod[LoggedRowsRequest, Payload](83)
-	// ReadLoggedEffects returns the first few megabytes of the effects, also if their repository has been released since.
-	ReadLoggedEffects = transport.NewMethod[LoggedEffectsRequest, EffectsResponse](84)
 	// GetLayer returns an ancestor's layer from the node's cache, a cache peer or a replica.
 	GetLayer = transport.NewMethod[InheritRequest, InheritResponse](81)
 	// Derive returns the result of BuildDerived, which runs once for the cluster.

@@ -31,23 +31,9 @@ func (d *difference) addEffect(effect *layer.Effect) {
 }
 
 // applyEffects stores the encoded effects that follow the newest version of the tables.
-func (db *database) applyEffects(update *tableUpdate) error {
-	current := update.version
-	err := db.applyEffectBatch(update, &current, update.effects)
-	for indexes := update.effectIndexes; len(indexes) > 0 && err == nil; {
-		var effects [][]byte
-		if effects, err = update.readEffects(indexes); err == nil {
-			indexes, err = indexes[len(effects):], db.applyEffectBatch(update, &current, effects)
-		}
-	}
-	return err
-}
-
-// applyEffectBatch advances current by effects. It writes their last version even if that will be pruned,
-// so that its memory does not grow with the number of batches.
-func (db *database) applyEffectBatch(update *tableUpdate, current *version, effects [][]byte) (err error) {
-	pending := difference{refs: make(map[string]*layer.RefEntry), visible: update.visible}
-	for index, encoded := range effects {
+func (db *database) applyEffects(update *tableUpdate) (err error) {
+	current, pending := update.version, difference{refs: make(map[string]*layer.RefEntry), visible: update.visible}
+	for _, encoded := range update.effects {
 		var effect layer.Effect
 		if err := layer.Decode(encoded, &effect); err != nil {
 			return err
@@ -66,8 +52,8 @@ func (db *database) applyEffectBatch(update *tableUpdate, current *version, effe
 			}
 		}
 		pending.addEffect(&effect)
-		if update.kept.Contains(seq) || index == len(effects)-1 {
-			if err := db.writeVersion(current, &pending, update.readRows); err != nil {
+		if update.kept.Contains(seq) {
+			if err := db.writeVersion(&current, &pending, update.readRows); err != nil {
 				return err
 			}
 			clear(pending.refs)

@@ -51,19 +51,11 @@ func (p templatePages) GetSize() int64 { return p.Size() }
 // RowsReader returns the bytes of a row extent that an effect of the request adds.
 type RowsReader func(extent model.Extent) ([]byte, error)
 
-// EffectsReader returns the effects at a non-empty prefix of indexes, which are a suffix of the request's EffectIndexes.
-type EffectsReader func(indexes []uint64) ([][]byte, error)
-
 // Checkpoint durably applies the journal and the effects of request to the tables of a repository's
 // database, which it creates if necessary, and prunes the versions that are neither recent nor
 // pinned. After a crash or power loss the file is either the old or the new database. Writes to
 // one repository must not overlap.
 func Checkpoint(dataDirectory string, request *actorapi.CheckpointRequest, readRows RowsReader) error {
-	return CheckpointFromLog(dataDirectory, request, readRows, nil)
-}
-
-// CheckpointFromLog is Checkpoint for a request that may have EffectIndexes.
-func CheckpointFromLog(dataDirectory string, request *actorapi.CheckpointRequest, readRows RowsReader, readEffects EffectsReader) error {
 	if request.FirstSeq == 0 {
 		return status.Errorf(status.Internal, "checkpoint of repository %s has FirstSeq 0", request.Repo)
 	}
@@ -71,12 +63,10 @@ func CheckpointFromLog(dataDirectory string, request *actorapi.CheckpointRequest
 	file, err := openFile(path, unix.O_RDWR)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && request.FirstSeq == 1:
-		update := newTableUpdate(request, readRows, 0)
-		update.readEffects = readEffects
-		err = createDatabase(path, update)
+		err = createDatabase(path, newTableUpdate(request, readRows, 0))
 	case err == nil:
 		defer file.Close()
-		err = updateDatabase(file, request, readRows, readEffects)
+		err = updateDatabase(file, request, readRows)
 	}
 	if err != nil {
 		return fmt.Errorf("checkpoint from seq %d: %w", request.FirstSeq, classifyError(request.Repo, err))
@@ -92,11 +82,10 @@ func createDatabase(path string, update *tableUpdate) error {
 	return replaceWithUpdatedCopy(path, templatePages{bytes.NewReader(template)}, update)
 }
 
-func updateDatabase(file *os.File, request *actorapi.CheckpointRequest, readRows RowsReader, readEffects EffectsReader) error {
+func updateDatabase(file *os.File, request *actorapi.CheckpointRequest, readRows RowsReader) error {
 	mayAppend := tryLockFile(file)
 	return readOpenFile(descriptor(file.Fd()), file.Name(), request.Repo, request.FirstSeq-1, func(r *reader) error {
 		update := newTableUpdate(request, readRows, r.image.GetSize())
-		update.readEffects = readEffects
 		if err := update.readStoredState(r, request); err != nil {
 			return err
 		}

@@ -46,7 +46,7 @@ func (r *reader) findOldestCursor(latestSeq uint64) (uint64, error) {
 }
 
 func getRetention(request *actorapi.CheckpointRequest) housekeeping.Retention {
-	return housekeeping.Retention{PinnedSeqs: request.PinnedSeqs, LastSeq: request.FirstSeq + uint64(request.CountEffects()) - 1, Collected: request.Collected}
+	return housekeeping.Retention{PinnedSeqs: request.PinnedSeqs, LastSeq: request.FirstSeq + uint64(len(request.Effects)) - 1, Collected: request.Collected}
 }
 
 func (r *reader) listVersionSeqs() (seqs []uint64, err error) {

@@ -62,7 +62,7 @@ func (db *database) findLastExpiredEvent(update *tableUpdate, oldestCursor uint6
 		return event
 	}
 	// The newest event stands for the present, so every replica keeps the same ones whatever its clock says.
-	minTime := readEvent(update.getLastSeq()).Time - housekeeping.RetainedEventAge.Milliseconds()
+	minTime := readEvent(update.version.Summary.Seq+uint64(len(update.effects))).Time - housekeeping.RetainedEventAge.Milliseconds()
 	// The bounds need not ascend. The search ends after an event that is certainly old, and so is every earlier one.
 	expiredCount := sort.Search(int(oldestCursor-firstCursor), func(index int) bool {
 		event := readEvent(firstCursor + uint64(index) + 1)

@@ -5,7 +5,6 @@ import (
 
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -18,9 +17,6 @@ type tableUpdate struct {
 	effects   [][]byte
 	isRewound bool
 	readRows  RowsReader
-	// The effects at effectIndexes follow effects.
-	effectIndexes []uint64
-	readEffects   EffectsReader
 	// hasChunks and bounds describe the tables before the update, but after a rewind.
 	hasChunks, addsRows bool
 	bounds              retentionBounds
@@ -40,8 +36,7 @@ type tableUpdate struct {
 // newTableUpdate returns the update of empty tables. storedBytes is the size of the tables that readStoredState will find.
 func newTableUpdate(request *actorapi.CheckpointRequest, readRows RowsReader, storedBytes int64) *tableUpdate {
 	u := &tableUpdate{repo: request.Repo, effects: request.Effects, readRows: readRows, addsRows: len(request.RowIndexes) > 0, kept: getRetention(request)}
-	u.effectIndexes = request.EffectIndexes
-	u.limitsEventBytes = len(u.effectIndexes) > 0 || storedBytes+int64(countFrameBytes(request.Effects)) > housekeeping.RetainedEventBytes
+	u.limitsEventBytes = storedBytes+int64(countFrameBytes(request.Effects)) > housekeeping.RetainedEventBytes
 	u.firstDroppedSeq, u.maxSurplusDatabaseBytes = maxSeq, housekeeping.ComputeMaxEventDatabaseBytes(request.SizeBytes)
 	if request.GarbageMark != nil {
 		u.firstDroppedSeq = request.GarbageMark.Seq
@@ -54,9 +49,6 @@ func newTableUpdate(request *actorapi.CheckpointRequest, readRows RowsReader, st
 
 // readStoredState makes the update start from the tables and the journal of r.
 func (u *tableUpdate) readStoredState(r *reader, request *actorapi.CheckpointRequest) (err error) {
-	if len(u.effectIndexes) > 0 && r.getLastSeq() >= request.FirstSeq { // Only a request's Effects are compared with the stored ones.
-		return status.Errorf(status.Unavailable, "the database has seq %d, expected %d", r.getLastSeq(), request.FirstSeq-1)
-	}
 	if u.firstCursor, err = r.findFirstCursor(r.getTableSeq()); err == nil {
 		u.omitsEvents, err = r.shouldOmitEvents(u.firstCursor)
 	}
@@ -103,11 +95,7 @@ func (u *tableUpdate) addsChunksTable() bool { return u.addsRows && !u.hasChunks
 
 // encodeJournal returns the journal of the updated database.
 func (u *tableUpdate) encodeJournal() []byte {
-	return encodeEmptyJournal(u.repo, u.getLastSeq())
-}
-
-func (u *tableUpdate) getLastSeq() uint64 {
-	return u.version.Summary.Seq + uint64(len(u.effects)+len(u.effectIndexes))
+	return encodeEmptyJournal(u.repo, u.version.Summary.Seq+uint64(len(u.effects)))
 }
 
 func (u *tableUpdate) updateTables(db *database) error {
