@@ -51,4 +51,6 @@ Not built: one file for the journals of many repositories, which would remove th
 A batch waits for the limiter for at most 100 ms, and a checkpoint for at most 15 s in all. It stops yielding, and adds writers as before, when a second checkpoint writes databases, a busy repository
 needs the next one, the disk is low, or the disk has put it a second behind its schedule. Updates of the tables follow the batches, and run in workers as before.
 
+[The result on three nodes](spare-processors.md#measurements) includes both changes.
+
 **Cost.** On a loaded node, a move or a snapshot can wait up to 15 s longer for a shard's running checkpoint. A writer keeps 16 files open instead of one.

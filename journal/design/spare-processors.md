@@ -39,3 +39,31 @@ from 0.1, and reacts at once only if the calls would take more than half of the 
 | The disk probe | Its `O_DSYNC` write and uncached read, which had never asked for a thread |
 
 Reads that miss the page cache are not covered, because most reads hit it and the caller cannot know.
+
+## Measurements
+
+The scenario of that test ran on a quiet machine: three nodes with `--cpus=2` on six vCPUs, 48,000 new forks in 16 shards, and then sessions at 3,600 operations/s
+for 42 s. Commit 82693f47 alternated with itself plus this change and [the batches](batched-checkpoints.md). No answer was wrong.
+
+| Each run | Before | After |
+| --- | --- | --- |
+| Refused operations | 19, 2,000, 0 | **0, 0, 0** |
+| Median of the p99 of each second with a checkpoint, ms | 342, 487, 111 | **13, 11, 11** |
+| The same for the other seconds | 41, 22, 12 | 10, 11, 10 |
+| Push p99 of the whole window, ms | 983, 811, 121 | 35, 82, 19 |
+| CPUs of the three node processes during checkpoints | 3.26, 3.71, 3.01 | 2.95, 2.97, 2.98 |
+| The same in the other seconds | 2.73, 2.71, 2.11 | 2.63, 2.56, 2.54 |
+| Creating and pushing the forks, s | 25.1, 19.9, 18.0 | 18.7, 19.2, 18.0 |
+| Then 7 s of saturation with Zipf 0.9, operations/s | 4,495, 5,974, 5,962 | 7,052, 8,329, 7,420 |
+
+The last window probably contains a checkpoint, so it does not show that saturation without one is faster. The host withheld 9.5 vCPU seconds from the first run, and under 1 from the others.
+
+**Each change by itself** was measured only on five cores of a busy machine, with 40,000 forks and 2,200 operations/s. Before, one run had 3,257 refusals. With spare processors
+alone, two runs had none, but seconds with a checkpoint still reached a p99 of 900 ms or more. With the batches too, one run had 109, during a garbage collection on one thread.
+That build still had the [mistake](../bugs/checkpoint-holds-processors.md) with the published count.
+
+## What remains
+
+- `GOMAXPROCS` cannot change while the collector marks, so calls that begin then get no processor until it ends.
+- A trace of a node's return on five contended cores had 26 changes of the count a second, which stopped the world for 2 to 6% of the time. How many were for spare processors is not known.
+  A hold of a second would remove most of those, but would make a spare processor permanent in the main job. It was not measured.
