@@ -53,6 +53,10 @@ transfers, and part of that may be their cost. In six runs, one healthy node was
 
 With the final rules and four nodes on a busy machine, the slow node was tried again after 77 s. It was ready for 4 s, and its 960 operations had a p99 of 291 ms and no refusal.
 
+Six nodes at saturation with Zipf 0.9 withdrew none in 45 s. Three alternating runs against 82693f47 shared the machine with the test suite, and their times are void: p99 was up to 3.6 s before the
+slowdown. Of 17,000 operations in the slow phase, about 4,300 went to the slow node before, and 0, 1,831 and 1,094 now. One new run had 2,304 elections before the slowdown. Its logs were not kept, and
+three further runs had none.
+
 ## Load balancers
 
 The generator picks nodes at random and needs two failed checks 500 ms apart, so clients arrive for about 1.3 s. It was not changed. The shipped configurations count connections, which

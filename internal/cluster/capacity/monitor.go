@@ -223,7 +223,7 @@ func (m *Monitor) runStep(elapsed time.Duration, peers []model.NodeID) (own repo
 	delayGauge.Set(p.medianDelay.Seconds())
 	shareGauge.Set(p.own.LeaderShare)
 	if previous.LeaderShare == 1 && p.own.LeaderShare < 1 {
-		slog.Warn("node is slower than its peers, and transfers leaderships", "queue_delay", p.medianDelay, "threshold", p.slowDelay)
+		slog.Warn("node is slower than its peers, and transfers leaderships", "queue_delay", p.medianDelay, "threshold", p.maxDelay)
 	} else if previous.LeaderShare < 1 && p.own.LeaderShare == 1 {
 		slog.Info("node accepts all its leaderships again")
 	}

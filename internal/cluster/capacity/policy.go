@@ -56,9 +56,9 @@ const unknownDelay = time.Hour
 type policy struct {
 	// own is the result of the last step.
 	own report
-	// slowDelay and hotRate are the thresholds of the last step.
-	slowDelay time.Duration
-	hotRate   float64
+	// slowDelay, maxDelay and hotRate are the thresholds of the last step. The share falls above maxDelay.
+	slowDelay, maxDelay time.Duration
+	hotRate             float64
 	// isLoaded is set while the median peer has minRequestRate.
 	isLoaded    bool
 	delays      []time.Duration
@@ -100,15 +100,15 @@ func (p *policy) runStep(delay, elapsed time.Duration, requestCounts map[model.S
 	peerDelay, peerRate := findMedian(peerDelays), findMedian(peerRates)
 	p.slowDelay, p.hotRate, p.isLoaded = baseSlowDelay+peerDelayFactor*peerDelay, hotShardFraction*peerRate, peerRate >= minRequestRate
 	lasting := min(delay, previousDelay, previousMedian) // The median alone stays high after the cause has ended.
-	maxDelay := p.slowDelay
+	p.maxDelay = p.slowDelay
 	if p.own.IsWithdrawn { // Clients return before leaderships.
-		maxDelay, p.holdStartStep = recoveryMargin+peerDelayFactor*peerDelay, p.step
+		p.maxDelay, p.holdStartStep = recoveryMargin+peerDelayFactor*peerDelay, p.step
 	}
 	switch {
 	case !p.isLoaded:
 		p.own.LeaderShare = min(p.own.LeaderShare+idleIncrease, 1)
-	case lasting > maxDelay:
-		p.decreaseShare(min(minDecrease*lasting.Seconds()/maxDelay.Seconds(), maxDecrease))
+	case lasting > p.maxDelay:
+		p.decreaseShare(min(minDecrease*lasting.Seconds()/p.maxDelay.Seconds(), maxDecrease))
 	case p.hasSpareCapacity(p.own) && p.step-p.holdStartStep > p.holdSteps && p.own.LeaderShare < 1:
 		p.own.LeaderShare, p.hasRisen = min(p.own.LeaderShare+loadedIncrease, 1), true
 	}
