@@ -36,7 +36,12 @@ func (l *Limiter) WaitForRepair(ctx context.Context, cost time.Duration) error {
 func (l *Limiter) chargeRepair(cost time.Duration) (delay time.Duration) {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
-	if cost -= l.cpu.takeSpareTokens(cost, now); cost == 0 {
+	// The rate of a node that was idle takes many windows to fall, so beside frequent requests spare tokens at most double the share.
+	isFrequent := l.controller.reads.isFrequent || l.controller.pushes.isFrequent
+	if !isFrequent || l.cpu.rate <= maxRepairShare*float64(l.cpuCount) {
+		cost -= l.cpu.takeSpareTokens(cost, now)
+	}
+	if cost == 0 {
 		return 0
 	}
 	b := &l.repair

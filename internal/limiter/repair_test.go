@@ -62,3 +62,22 @@ func TestWaitForRepair_endsWithItsContext(t *testing.T) {
 		require.ErrorIs(t, s.WaitForRepair(ctx, time.Hour), context.DeadlineExceeded)
 	})
 }
+
+func TestWaitForRepair_yieldsAsSoonAsRequestsAreFrequent(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		total := s.startRepair(8)
+		time.Sleep(sustainedLoadWindow)
+		s.tasks.Go(s.startCongestion)
+		isFrequent := func() bool {
+			s.lockAndAdvance()
+			defer s.mutex.Unlock()
+			return s.controller.reads.isFrequent || s.controller.pushes.isFrequent
+		}
+		for !isFrequent() {
+			time.Sleep(quantum)
+		}
+		total.Store(0)
+		time.Sleep(4 * window)
+		require.Less(t, float64(total.Load())/float64(4*window), 2*maxRepairShare)
+	})
+}
