@@ -1,6 +1,6 @@
 # Gateways refused requests while a node returned
 
-**This is still open.** The changes below bound three loads of a move, but refusals returned in two of three runs after them.
+The first changes below bounded three loads of a move, but refusals returned in two of three runs after them. [The cause](#the-cause) was found later.
 
 ## The problem
 
@@ -23,7 +23,7 @@ The repair itself now also yields to saturation, whatever causes it.
 A file in `repos/discarded-*` belongs to no replica and no base. Nothing reads it, and a salvage does not list it. The task also runs
 at each start, and has the minimum rate of elastic work, so purged data does not stay. Below 1 GiB of free space nothing is deferred or paced.
 
-## What remains
+## What remained
 
 Of three runs with 67,000 to 93,000 replicas, the code before the changes had no refusal, and the code after them had 0, 842 and 939.
 Two runs of a prototype with about 140,000 had none during the return. The host withheld about one vCPU in five of the first six, and 7.7 in the other.
@@ -46,4 +46,12 @@ the activation of actors after a transfer, and Pebble's compactions. The next st
 
 An independent model-run test of the limits got about 5,000 refusals at half load without any fault, in 3 of 3 runs, while nodes checkpointed 40,000 to 50,000 new forks.
 `writeDurably` calls `fdatasync` for each database in the node's process, and those short calls keep their Go processors. The limiter takes the scheduling delay for saturation.
-A build that released the processor had no refusal in one run. That test did not reproduce the refusals during a return, so the link is an inference. The bug is open.
+A build that released the processor had no refusal in one run. That test did not reproduce the refusals during a return, so the link was an inference.
+
+## The cause
+
+Execution traces of a return confirmed it. One `unlink` after another kept a processor for 2.5 of 8 s, and the syncs of a checkpoint another for 1.5 s, while goroutines queued.
+The second wrong guess above was therefore right: the test program had measured a median.
+
+**Invariant:** background work that waits for the disk, or runs for milliseconds, does not take the processors of requests. Such calls now get [spare ones](../design/spare-processors.md), and so do
+[the steps of a repair](../design/repair-tail.md). Six runs with 93,000 to 110,000 replicas then had no refusal in any phase. None had 200,000. The tests are those of `internal/support/threads`.

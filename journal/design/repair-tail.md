@@ -15,6 +15,36 @@ on 5 cores of a busy machine. The timings from there are leads, and the counts a
 | A cold leader that was still receiving | On six machines, 55% of the slow requests' time was in calls to the receiver. It got 1,104 leaderships during the repair, and gateways repeated 800 calls a second | A busy leader hands over only when the target has no replica left to receive, for at most 10 minutes, and at a random time within 3 s. A return replaces the preferred leader only if the balance needs that |
 | Garbage collection, TLS and the network | A database with only a journal is 16 KiB of constant pages and about 1 KiB of its own. Each batch allocated over 2 MiB | The source omits those pages if the receiver names their checksum. The receiver reuses its buffers |
 
+## On a quiet machine
+
+`bench repair --duration 3s --warmup 1s` ran on one growing data directory with a grace period of 5 s: four nodes with 4 CPUs each on 16 vCPUs, 93,000 to 110,000 replicas on the lost node, and 10,500 to 13,000 operations/s.
+f8585e45 alternated with 1b831729, which adds the five changes above. Both have the spare processors of the log and the checkpoints, and the new admission. The changes were measured only together.
+The host withheld 46 to 94 CPU seconds from the third run before and from the second and third after, and at most 5 from the others.
+
+| | Before | After | Required; goal |
+|---|--:|--:|--:|
+| Repair, replicas/s | 10,181; 6,911; 7,112 | 11,968; 8,676; 6,649 | 7,000; 14,500 |
+| p99 during the repair, ms | 37; 55; 111 | 133; 41; 74 | 50; 25 |
+| p99 during the return, ms | 53; 27; 885 | 36; 39; 688 | 50; 25 |
+| Return until balanced, s | 10; 14; 24 | 9; 12; 15 | |
+| p99 until a restarted node is ready, ms | 152; 85; 172 | 43; 172; 217 | 50; 25 |
+| From then until balanced, s | 26; 38; 41 | 3; 4; 5 | |
+| Refused in any phase | 0; 0; 0 | 0; 0; 0 | 0 |
+
+So the refusals had ended with the other changes, and **these runs do not show a shorter tail.** It was no longer spread over a phase, but came from bursts of 0.5 to 2 s. Two had causes that were then removed. No run on the quiet machine has followed.
+
+| Burst | Evidence | Change |
+|---|---|---|
+| The first half second of a repair, when the sessions resume | It had 1,026 of the 1,094 slow requests in the run with 133 ms. The nodes had been idle, so the repair ran without a limit, and the limiter's rate takes many windows to fall | Beside frequent requests, a repair takes spare tokens only from a rate up to its share. In the limiter's simulation, its use in the first 200 ms fell from 7.0 to 0.17 CPUs |
+| Seconds of a return | `replicate` was 170 ms of each slow request, on all nodes. A returning node read the packs of its bases without a limit, and each run added 100 MB of packs. In a test program, eight such readers raised the slowest sync of a log from 10 to 56 and 117 ms. That this was the burst is an inference | A node verifies bases at 256 MiB/s, one chunk at a time, unless a push waits for the pack |
+
+## What stands in the way
+
+- The first half second after the kill has most slow requests of the restart. The sessions then resume on new leaders, which have no actors.
+- A node that leaves a shard unlinks its packs at once. With the mount option `discard`, eight such streams raised the slowest sync of a log to 29 and 46 ms. Small files did not: 11,000 unlinks a second left its p99 below 3 ms.
+- A repair adds 3 to 4 cores to the sessions' 7.8, and the same nodes saturate at 12.5. That is about 330 µs for each replica, with the packs, the log since the checkpoint and the catalog. The limiter is charged less than half of it, so 14,500 replicas a second do not fit beside half load on three nodes.
+- With 2,048 shards of 10 databases on 5 cores, the placement rounds took 11% of a node's CPU, more than the copying, and requests waited up to 29 ms for the mutex of the directory.
+
 ## The invariants
 
 - Every file is still verified whole, after the receiver has added the omitted pages, and is synced before the catalog is stored. Both kinds of sync are durable, so the count of dirty pages affects only speed.

@@ -3,6 +3,7 @@ package filestore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -76,16 +77,15 @@ func (s *Store) hideBases(shard model.ShardID) (hasFiles bool, err error) {
 }
 
 // adoptBase makes the base of id an extent again if it has size bytes and is intact or repairable.
-func (s *Store) adoptBase(ctx context.Context, id model.ExtentID, size int64) {
+func (s *Store) adoptBase(ctx context.Context, t *transfer, id model.ExtentID, size int64) {
 	s.mutex.Lock()
 	isBase := s.unreliable[id] == unverifiedBase
 	s.mutex.Unlock()
 	if !isBase {
 		return
 	}
-	progress, err := s.verifyExtent(ctx, id)
-	if err != nil || progress.Size != size {
-		slog.Debug("cannot reuse an extent file", "extent", id, "size", progress.Size, "expected_size", size, "error", err)
+	if err := s.verifyBase(ctx, t, id, size); err != nil {
+		slog.Debug("cannot reuse an extent file", "extent", id, "error", err)
 		return
 	}
 	s.mutex.Lock()
@@ -93,4 +93,26 @@ func (s *Store) adoptBase(ctx context.Context, id model.ExtentID, size int64) {
 	if s.unreliable[id] == unverifiedBase {
 		delete(s.unreliable, id)
 	}
+}
+
+// verifyBase reads one chunk at a time under baseLimiter, until a caller lifts the rate limit of t.
+func (s *Store) verifyBase(ctx context.Context, t *transfer, id model.ExtentID, size int64) error {
+	file, err := s.Acquire(id)
+	if err != nil {
+		return err
+	}
+	defer file.Release()
+	if file.Size() != size {
+		return fmt.Errorf("the file has %d bytes, expected %d", file.Size(), size)
+	}
+	index, chunkCount := 0, chunkfile.CountChunks(size)
+	for err = file.Repair(ctx, 0, 0); err == nil && index < chunkCount && t.unlimitedCount.Load() == 0; index++ { // That call forgets earlier verifications.
+		if err = s.baseLimiter.WaitN(ctx, estimateChunkBytes(size, int64(index)*chunkfile.ChunkBytes)); err == nil {
+			err = file.Load(ctx, index, index+1)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return file.Load(ctx, index, chunkCount)
 }

@@ -2,9 +2,11 @@ package filestore
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
@@ -61,4 +63,28 @@ func TestKeepShardAsBase_hidesAFileAfterARestart(t *testing.T) {
 	require.True(t, restarted.Has(testID))
 	restarted.removeBaseMarkers()
 	require.True(t, reopenStore().Has(testID))
+}
+
+func TestPullLimited_verifiesEachChunkOfABaseUnderItsRateLimit(t *testing.T) {
+	const availableBytes = 1 << 30
+	stores := startStores(t)
+	replicateContent(t, testContent, stores...)
+	store, path := stores[0], stores[0].getPath(testID)
+	store.baseLimiter = rate.NewLimiter(1e-6, availableBytes)
+	require.NoError(t, store.KeepShardAsBase(1))
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	damaged := slices.Clone(intact)
+	damaged[chunkBytes+1] ^= 1
+	require.NoError(t, os.WriteFile(path, damaged, 0o600))
+
+	require.NoError(t, store.PullLimited(t.Context(), testID, testExtent))
+	require.InDelta(t, availableBytes-len(testContent), store.baseLimiter.Tokens(), 1)
+	stored, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(intact, stored), "the pull has repaired the file")
+
+	require.NoError(t, store.KeepShardAsBase(1))
+	require.NoError(t, store.Pull(t.Context(), testID, testExtent))
+	require.InDelta(t, availableBytes-len(testContent), store.baseLimiter.Tokens(), 1, "a push waits for that call")
 }

@@ -74,7 +74,7 @@ func (s *Store) runTransfer(ctx context.Context, id model.ExtentID, source model
 	}
 	err := t.copyLock.Acquire(ctx, 1)
 	if err == nil {
-		if s.adoptBase(ctx, id, source.Size); !s.hasReadableCopy(id, source.Size) {
+		if s.adoptBase(ctx, t, id, source.Size); !s.hasReadableCopy(id, source.Size) {
 			err = s.runAttempt(ctx, t, id, source, minFreeBytes)
 		}
 		if err == nil {

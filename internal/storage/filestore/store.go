@@ -28,6 +28,8 @@ import (
 const (
 	repairBytesPerSecond = 64 << 20
 	repairBurstBytes     = 4 << 20
+	// baseBytesPerSecond limits the verification of bases, whose reads would otherwise fill the disk's queue before the syncs of the log.
+	baseBytesPerSecond = 4 * repairBytesPerSecond
 )
 
 var versionWarning = rate.Sometimes{Interval: time.Minute}
@@ -49,6 +51,7 @@ type Store struct {
 	nodes         model.Directory
 	repairLimiter *rate.Limiter
 	verifyLimiter *rate.Limiter
+	baseLimiter   *rate.Limiter
 	lifetime      context.Context
 	endLifetime   context.CancelFunc
 	background    sync.WaitGroup
@@ -98,6 +101,7 @@ func Open(directory string, network *transport.Network, nodes model.Directory) (
 		repairing:        map[model.ExtentID]bool{},
 		unverified:       map[model.ExtentID]int64{},
 		unverifiedSignal: wait.NewSignal(),
+		baseLimiter:      rate.NewLimiter(baseBytesPerSecond, chunkfile.ChunkBytes),
 		verifyLimiter:    rate.NewLimiter(verifyBytesPerSecond, chunkfile.ChunkBytes),
 	}
 	if err := s.recoverDirectory(directory); err != nil {
