@@ -21,12 +21,13 @@ Kubernetes also reads `/readyz` for rolling updates and disruption budgets, and 
 | | Condition, with P as the median delay of the peers | Evidence |
 |---|---|---|
 | Withdraws as overloaded | Above 10 ms + 4 P | Three checks of 150 ms, against reports that arrived after the first |
-| Withdraws as degraded | Above 5 ms and 2.5 P, and among the slowest sixth | The median of 5.4 s, after 36 s of readiness |
+| Withdraws as degraded | Above 5 ms and 2.5 P, and among the slowest sixth | The median of 5.4 s |
 | Returns | At most P + 1 ms, although it has less work than its peers | The same median, for 1.2 s |
 | Gives up leaderships | Above 3 ms + 4 P, or 1 ms + 4 P while withdrawn | 3 to 3.6 s, instead of 1.8 to 2.4 s |
 
 A host's stolen time shows in the delay of an idle node, so such a node needs no clients to learn that it is still slow. A slower processor does not show, so a
-relapse within 10 s makes the next withdrawal four times as long. After the 77 s, an overloaded node is ready for at least 1.2 s, and every eighth time for 36 s.
+relapse within 10 s makes the next withdrawal four times as long. Between two withdrawals a node is ready for at least 1.2 s. If it has not been ready for
+36 s at once in the last 10 minutes, or 2.5 minutes if it is only degraded, it starts no further one until it has.
 
 A loaded node now sends 40 probes a second instead of 20. That cost was not measured.
 
@@ -51,7 +52,7 @@ from each run of 55 s, which moves p99 more than the change does. The two varian
 Only one run of each had a calm slow phase. Against the second that followed, those give 1.6 times with the leaderships and 1.2 times without, so they go. The onset was worse with the
 transfers, and part of that may be their cost. In six runs, one healthy node was withdrawn, for 1.2 s during the setup.
 
-With the final rules and four nodes on a busy machine, the slow node was tried again after 77 s. It was ready for 4 s, and its 960 operations had a p99 of 291 ms and no refusal.
+With both rules and four nodes on a busy machine, the slow node was tried again after 77 s. It was ready for 4 s, and its 960 operations had a p99 of 291 ms and no refusal.
 
 Six nodes at saturation with Zipf 0.9 withdrew none in 45 s. Three alternating runs against 82693f47 shared the machine with the test suite, and their times are void: p99 was up to 3.6 s before the
 slowdown. Of 17,000 operations in the slow phase, about 4,300 went to the slow node before, and 0, 1,831 and 1,094 now. One new run had 2,304 elections before the slowdown. Its logs were not kept, and
@@ -83,9 +84,9 @@ have less than half of their CPU. The model does not charge for a transfer. Cell
 | Mean time between changes | Clients that wait over 50 ms, % | Refused, % | Nodes that lead nothing, % | Transfers of a shard in an hour |
 |---|--:|--:|--:|--:|
 | 2 s | 21; 15 | 0.9; 0.5 | 92; 90 | 20; 14 |
-| 10 s | 14; 2.8 | 1.6; 0.06 | 76; 13 | 24; 42 |
-| 1 minute | 1.9; 0.6 | 0.06; 0 | 8.0; 3.7 | 11; 7.7 |
-| 5 minutes | 0.6; 0.3 | 0.004; 0 | 1.4; 1.1 | 2.2; 1.6 |
+| 10 s | 14; 3.3 | 1.6; 0.11 | 76; 16 | 24; 46 |
+| 1 minute | 1.9; 0.7 | 0.06; 0.002 | 8.0; 4.0 | 11; 7.3 |
+| 5 minutes | 0.6; 0.3 | 0.004; 0 | 1.4; 1.1 | 2.2; 1.5 |
 
 The run at full size had 13 transfers an hour, like the third row. The second row showed a fault of the first design: every stall doubled a node's hold, until most shares were 0 and a slow node
 found no successor. A hold now doubles only if the leaderships' return was soon followed by slowness. That costs more transfers in that row.
@@ -99,8 +100,11 @@ found no successor. A hold now doubles only if the leaderships' return was soon 
 ## What failed, and wrong guesses
 
 - **I expected real slow machines to be overloaded.** On 12 rented servers, four had a delay of 4 to 12 ms for minutes, against a median of 2.5 ms, and caused 89% of the operations above 131 ms. The rule for
-  overload would rarely fire there, and giving up leaderships had not lowered their delay. Hence the second rule and the factor 4. In a model with those delays, the two worst nodes are withdrawn for
-  two thirds of the time, and 43 transfers became 16.
+  overload would rarely fire there, and giving up leaderships had not lowered their delay. Hence the second rule and the factor 4. In a model with those delays, that version withdrew the two worst
+  nodes for two thirds of the time, and 43 transfers became 16.
+- **I expected such a machine to stay slow without clients.** On 14 rented servers, the worst one's delay fell from 10 to 3 ms, so it returned after 5 to 15 s. It then had to be ready for 36 s, and was
+  withdrawn for only a fifth of the time. That wait also did not bound a series of short withdrawals for overload. Now only the time since the last 36 s of readiness is limited, and a relapse lengthens the
+  next withdrawal. In the model, 13% became 81%. This last rule has not run on those machines.
 - Ending a withdrawal when the peers' delay reached half of the node's first delay brought it back at 150 ms, beside peers at 20. It now takes its worst delay, and 1.2 s of agreement.
 - Two of four nodes withdrew in the same check. A node now counts each overloaded peer with a lower id as withdrawn.
 - The median stays high after a stall, so one more slow step moved half of the leaderships. A decrease now needs two slow steps in a row.

@@ -28,13 +28,14 @@ const (
 	relapseChecks = 64
 	holdFactor    = 4
 
-	// So that a rolling update proceeds, a withdrawal ends after maxWithdrawalChecks in any case. A degraded node stays ready for
-	// longReadyChecks, which outlasts the minReadySeconds of deploy/kubernetes.yaml. An overloaded one does so after every
-	// longReadyPeriod of those withdrawals, and otherwise for minReadyChecks.
+	// So that a rolling update proceeds, a withdrawal ends after maxWithdrawalChecks in any case, and the node stays ready for
+	// minReadyChecks. longReadyChecks outlasts the minReadySeconds of deploy/kubernetes.yaml. A node that has not been ready for
+	// that long within maxOverloadedChecks or maxDegradedChecks starts no withdrawal for that reason until it has.
 	maxWithdrawalChecks = 512
 	minReadyChecks      = 8
 	longReadyChecks     = 240
-	longReadyPeriod     = 8
+	maxOverloadedChecks = 4096
+	maxDegradedChecks   = 1024
 )
 
 // withdrawal describes the current or the last one. report.IsWithdrawn tells which.
@@ -44,8 +45,8 @@ type withdrawal struct {
 	delays [minSlowChecks]time.Duration
 	// slowCount and recoveredCount count the successive checks that speak for a withdrawal, and for its end.
 	slowCount, recoveredCount int
-	// expiredCount counts the successive withdrawals that have lasted for maxWithdrawalChecks.
-	expiredCount int
+	// longReadyCheck is the last check at which the node had been ready for longReadyChecks.
+	longReadyCheck int
 	// worstDelay is the highest delay that has lasted for minSlowChecks during the withdrawal.
 	worstDelay time.Duration
 }
@@ -58,6 +59,9 @@ func (p *policy) runCheck(delay time.Duration, peers []report) {
 	lasting, peerDelay := slices.Min(w.delays[:]), findServingDelay(peers, reportLifetime)
 	w.slowCount = extendStreak(w.slowCount, p.isLoaded && isOverloaded(delay, peerDelay))
 	if !p.own.IsWithdrawn {
+		if w.check-w.endCheck >= longReadyChecks {
+			w.longReadyCheck = w.check
+		}
 		if p.needsReliefFromOverload(lasting, peerDelay, peers) || p.needsReliefFromDegradation(delay, peerDelay, peers) {
 			p.own.IsWithdrawn = true
 			w.start(max(lasting, p.medianDelay))
@@ -69,20 +73,17 @@ func (p *policy) runCheck(delay time.Duration, peers []report) {
 	hasRecovered := length > w.holdChecks && w.slowCount == 0 && p.medianDelay <= peerDelay+recoveryMargin
 	w.recoveredCount = extendStreak(w.recoveredCount, hasRecovered || !p.isLoaded || peerDelay > w.worstDelay/2)
 	if w.recoveredCount >= minRecoveredChecks || length >= maxWithdrawalChecks || !isWithinQuota(peers, nodesPerWithdrawal, func(report) bool { return false }) {
-		p.own.IsWithdrawn, w.endCheck, w.expiredCount = false, w.check, extendStreak(w.expiredCount, length >= maxWithdrawalChecks)
+		p.own.IsWithdrawn, w.endCheck = false, w.check
 	}
 }
 
 // needsReliefFromOverload takes the lowest delay of the last minSlowChecks.
 func (p *policy) needsReliefFromOverload(lasting, peerDelay time.Duration, peers []report) bool {
-	w, readyChecks := &p.withdrawal, minReadyChecks
-	if w.expiredCount > 0 && w.expiredCount%longReadyPeriod == 0 {
-		readyChecks = longReadyChecks
-	}
+	w := &p.withdrawal
 	// Two nodes can decide before they hear of each other's decision, but each knows the other's delay by then.
 	precedesThisNode := func(peer report) bool { return peer.Node < p.own.Node && isOverloaded(peer.Delay, peerDelay) }
 	// When all nodes become slow together, only the reports that followed this node's first slow check show it.
-	return w.slowCount >= minSlowChecks && w.check-w.endCheck >= readyChecks && isWithinQuota(peers, nodesPerWithdrawal, precedesThisNode) &&
+	return w.slowCount >= minSlowChecks && w.mayStart(maxOverloadedChecks) && isWithinQuota(peers, nodesPerWithdrawal, precedesThisNode) &&
 		isOverloaded(lasting, findServingDelay(peers, time.Duration(w.slowCount-1)*checkInterval))
 }
 
@@ -90,7 +91,11 @@ func (p *policy) needsReliefFromOverload(lasting, peerDelay time.Duration, peers
 func (p *policy) needsReliefFromDegradation(delay, peerDelay time.Duration, peers []report) bool {
 	isSlower := func(peer report) bool { return peer.Delay >= p.medianDelay }
 	return p.isLoaded && min(delay, p.medianDelay) > max(minDegradedDelay, time.Duration(degradedFactor*float64(peerDelay))) &&
-		p.withdrawal.check-p.withdrawal.endCheck >= longReadyChecks && isWithinQuota(peers, 2*nodesPerWithdrawal, isSlower)
+		p.withdrawal.mayStart(maxDegradedChecks) && isWithinQuota(peers, 2*nodesPerWithdrawal, isSlower)
+}
+
+func (w *withdrawal) mayStart(maxChecksSinceLongReady int) bool {
+	return w.check-w.endCheck >= minReadyChecks && w.check-w.longReadyCheck < maxChecksSinceLongReady
 }
 
 func (w *withdrawal) start(delay time.Duration) {

@@ -139,6 +139,41 @@ func TestPolicy_withdrawsTheMostDegradedNodesAndKeepsTheirLeaderships(t *testing
 	require.LessOrEqual(t, c.countTransfers(), 2*16, "the shards of one node move away and back")
 }
 
+func TestPolicy_keepsADegradedNodeWithdrawnIfOnlyClientsShowItsDelay(t *testing.T) {
+	c := newModeledCluster(1, 12, 192, 0.3)
+	c.hasLoadBalancer = true
+	for _, node := range c.nodes {
+		node.speed, node.timeSlice = 0.8, 20*time.Millisecond
+	}
+	degraded, withdrawnCount, checkCount := c.nodes[0], 0, 0
+	c.observeCheck = func() {
+		if degraded.timeSlice = 20 * time.Millisecond; degraded.hasClients() {
+			degraded.timeSlice = 90 * time.Millisecond
+		}
+		withdrawnCount, checkCount = withdrawnCount+c.countWithdrawn(), checkCount+1
+	}
+	c.runFor(10 * time.Minute)
+	require.Greater(t, withdrawnCount, checkCount/2)
+}
+
+// The node is overloaded for a moment every 20 s, so none of its withdrawals lasts long.
+func TestPolicy_letsARollingUpdateProceedDespiteShortWithdrawals(t *testing.T) {
+	c := newModeledCluster(1, 12, 48, 0.5)
+	c.hasLoadBalancer = true
+	slow, readyCount, maxReadyCount := c.nodes[0], 0, 0
+	c.observeCheck = func() {
+		readyCount = extendStreak(readyCount, !slow.own.IsWithdrawn)
+		maxReadyCount = max(maxReadyCount, readyCount)
+	}
+	for range 36 {
+		c.runFor(19 * time.Second)
+		slow.speed = 0.25
+		c.runFor(2 * stepInterval)
+		slow.speed = 1
+	}
+	require.Greater(t, time.Duration(maxReadyCount)*checkInterval, 30*time.Second)
+}
+
 // Each node is slow now and then, independently of its leaderships.
 func TestPolicy_keepsSuccessorsWhileSlownessMovesBetweenNodes(t *testing.T) {
 	c := newModeledCluster(1, 12, 192, 0.5)
