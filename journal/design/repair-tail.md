@@ -10,7 +10,7 @@ on 5 cores of a busy machine. The timings from there are leads, and the counts a
 | What the slow requests waited for | Evidence | Change |
 |---|---|---|
 | A processor | In 12 s of repair, 8 or more goroutines were runnable for 3.9 s. Copying kept a processor for up to 22 ms at a time. In 8 s of a return, `unlink` kept one for 2.5 s | Each read, verification, write and removal of a file, and the export and import of a catalog, has a [spare processor](spare-processors.md). With those of the log and the checkpoints, the backlog fell to 0.2 s in 10 |
-| The first `syncfs` | It wrote the machine's 300 MB of dirty pages. Syncs of the log took up to 192 ms, nothing was copied for 4 s, and most slow requests of the repair ended in those seconds | `durable.Batch` syncs each file by itself while over 32 MiB are dirty. The files that a snapshot keeps get one sync instead of one for each 256 |
+| The first `syncfs` | It wrote the machine's 300 MB of dirty pages. Syncs of the log took up to 192 ms, nothing was copied for 4 s, and most slow requests of the repair ended in those seconds | `durable.Batch` syncs each file by itself, eight at a time, while over 128 MiB are dirty. The files that a snapshot keeps get one sync instead of one for each 256 |
 | The Raft executor | A follower that catches up was sent a window of 1 MiB for each group, about 1,500 entries, and the leader reads each from its log in the executor. A trace had 11,344 such reads | A busy leader reads 128 applied entries for each acknowledgment, proposal or heartbeat |
 | A cold leader that was still receiving | On six machines, 55% of the slow requests' time was in calls to the receiver. It got 1,104 leaderships during the repair, and gateways repeated 800 calls a second | A busy leader hands over only when the target has no replica left to receive, for at most 10 minutes, and at a random time within 3 s. A return replaces the preferred leader only if the balance needs that |
 | Garbage collection, TLS and the network | A database with only a journal is 16 KiB of constant pages and about 1 KiB of its own. Each batch allocated over 2 MiB | The source omits those pages if the receiver names their checksum. The receiver reuses its buffers |
@@ -60,10 +60,14 @@ One process wrote 3,840 files of 17 KB in groups of 60, beside a writer of a log
 | **`syncfs` for each group** | 7,334 to 9,263 | 56 to 77 | 1.2; 0.2 | 2.3 to 4.8 |
 | `syncfs` for four groups | 8,186 to 9,708 | 52 to 60 | | 7.3 to 9.1 |
 | `sync_file_range` for each file, `syncfs` for four groups | 8,017 to 8,697 | 86 to 94 | | 3.1 to 5.8 |
-| **`sync_file_range`, then `fdatasync` for each file** | 3,261 to 4,686 | 95 to 176 | 3.8; 1.4 | 2.2 to 3.0 |
+| `sync_file_range`, then `fdatasync` for each file | 3,261 to 4,686 | 95 to 176 | 3.8; 1.4 | 2.2 to 3.0 |
+| **The same on 8 threads** | 5,145 to 6,046 | 145 to 153 | 3.5; 0.6 | 2.6 to 16.7 |
 | The same on 20 threads | 4,842 to 6,813 | 163 to 187 | 3.1; 0.5 | 2.7 to 5.0 |
 
 No method wins everywhere, so the batch chooses between the two in bold.
+
+It first had a bound of 32 MiB, and synced one file at a time. On 14 machines that lost 219,000 replicas, the p99 of the repair was then 191 ms beside a control of 170, and had been 278 on 12 others before.
+But three receivers with idle cores copied 5,700 replicas a second instead of 9,400. The probable cause is that a loaded node always has more dirty pages than that: the quiet machine had 25 to 105 MiB. That was not confirmed, and the present values have not been measured there.
 
 ## Wrong guesses
 

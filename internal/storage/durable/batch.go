@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/support/diskio"
@@ -18,9 +19,11 @@ import (
 const (
 	// maxSeparateSyncs files cost less than the other dirty pages that such a sync may write.
 	maxSeparateSyncs = 4
-	// maxDirtyBytes are written within tens of milliseconds.
-	maxDirtyBytes = 32 << 20
+	// maxDirtyBytes delay the log once, by about 100 ms. A lower bound is often exceeded for good, because pages stay dirty for 30 s.
+	maxDirtyBytes = 128 << 20
 	maxOpenFiles  = 32
+	// maxConcurrentSyncs share the flushes of the device.
+	maxConcurrentSyncs = 8
 )
 
 // readDirtyBytes returns the size of the machine's dirty pages, or 0 if that is unknown.
@@ -79,10 +82,12 @@ func syncFiles(paths []string) (err error) {
 			err = errors.Join(err, openErr)
 		}
 	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentSyncs)
 	for _, file := range files {
-		err = errors.Join(err, Sync(file), file.Close())
+		group.Go(func() error { return errors.Join(Sync(file), file.Close()) })
 	}
-	return err
+	return errors.Join(err, group.Wait())
 }
 
 // Close does not sync.
