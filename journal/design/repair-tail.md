@@ -67,7 +67,7 @@ One process wrote 3,840 files of 17 KB in groups of 60, beside a writer of a log
 No method wins everywhere, so the batch chooses between the two in bold.
 
 It first had a bound of 32 MiB, and synced one file at a time. On 14 machines that lost 219,000 replicas, the p99 of the repair was then 191 ms beside a control of 170, and had been 278 on 12 others before.
-But three receivers with idle cores copied 5,700 replicas a second instead of 9,400. The probable cause is that a loaded node always has more dirty pages than that: the quiet machine had 25 to 105 MiB. That was not confirmed, and the present values have not been measured there.
+But three receivers with idle cores copied 5,700 replicas a second instead of 9,400. A receiver's profile had only separate syncs. A loaded node usually has more dirty pages than that: the quiet machine had 25 to 105 MiB before a repair. The present values have not been measured on machines.
 
 ## Wrong guesses
 
