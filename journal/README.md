@@ -317,6 +317,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Feeds, renames and conflicts merged names that are not UTF-8](bugs/exact-names-in-responses.md)
 - [An expired attempt consumed the upload of a slow push](bugs/expired-attempt-consumes-upload.md)
 - [An expiry during a change of leader had no audit record](bugs/expiry-audit-record.md)
+- [A delayed body was accepted in the millisecond of its token's expiry](bugs/expiry-millisecond.md)
 - [Expiries lost their audit records while the log output was blocked](bugs/expiry-with-blocked-log.md)
 - [An extent repair outlived its file store](bugs/extent-repair-outlives-store.md)
 - [A failed disk went unnoticed without writes](bugs/failed-idle-disk.md)

@@ -53,7 +53,7 @@ func (a *Authority) CheckExpiry(claims *Claims, permission Permission) error {
 	if permission == Push {
 		deadline += model.PushGracePeriod.Milliseconds()
 	}
-	if claims.ExpiresAt == 0 || a.Clock.GetEarliest() <= deadline {
+	if claims.ExpiresAt == 0 || a.Clock.GetEarliest() < deadline {
 		return nil
 	}
 	return status.Errorf(status.Unauthenticated, "token %s expired during the request", claims.ID)
