@@ -140,6 +140,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [What a sandbox's token can do](design/sandbox-access.md)
 - [One scheduler](design/scheduler.md)
 - [Confirming a read with either follower](design/second-follower.md)
+- [When a node takes its second thread](design/second-thread.md)
 - [Rotating the secret](design/secret-rotation.md)
 - [Merging on the server](design/server-side-merge.md)
 - [A database that is ahead of its log is set aside](design/set-aside-databases.md)

@@ -57,3 +57,6 @@ so it has [a processor of its own](spare-processors.md). Pages that are already 
 | --- | --- |
 | A thread with `SCHED_IDLE` | It could be starved while it holds the lock of the address space, or while the runtime waits to stop it |
 | No conversion during a backlog | A saturated node would never get its 7% |
+
+In a later run, two of four nodes never converted. The other two needed the same CPU time during their conversion, and 7% less in the 90 s after it.
+On a quiet machine that had just been started, paced conversions still took up to 27 s, and in one run of six they coincided with 98% of the operations above 50 ms, in 53% of the time.

@@ -23,7 +23,7 @@ func applySamples(p *policy, threadCount int, repeated sample, sampleCount int) 
 }
 
 func TestPolicy_followsSteadyUsage(t *testing.T) {
-	for usage, expected := range map[float64]int{0: 8, 0.02: 8, 0.1: 1, 0.4: 1, 0.48: 2, 0.65: 2, 0.85: 2, 1.4: 3, 2.4: 5, 7.9: 8, 12: 8} {
+	for usage, expected := range map[float64]int{0: 8, 0.02: 8, 0.1: 1, 0.5: 1, 0.6: 2, 0.85: 2, 1.4: 3, 2.4: 5, 7.9: 8, 12: 8} {
 		require.Equal(t, expected, applySamples(&policy{limit: 8}, 8, sample{usage: usage}, 100), "usage %v", usage)
 	}
 }
