@@ -46,6 +46,10 @@ func (s *Server) mintToken(c *call) error {
 	if err != nil {
 		return err
 	}
+	var maxForks *int64
+	if len(claims.ListForkLimits()) > 0 { // It can be the default, which input lacks.
+		maxForks = new(int64(claims.ForkLimit.MaxForks))
+	}
 	return c.sendJSON(http.StatusCreated, api.Token{
 		ID:             claims.ID.String(),
 		Token:          token,
@@ -56,7 +60,7 @@ func (s *Server) mintToken(c *call) error {
 		ReadRepos:      input.ReadRepos,
 		PushRepos:      input.PushRepos,
 		ReadNamespaces: input.ReadNamespaces,
-		MaxForks:       input.MaxForks,
+		MaxForks:       maxForks,
 		PushRefs:       claims.PushRefs,
 		Label:          input.Label,
 	})

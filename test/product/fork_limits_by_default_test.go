@@ -34,3 +34,22 @@ func TestMaxForks_limitsEveryWriteTokenOfARepositoryWithMaxBytesByDefault(t *tes
 	}
 	f.requireStatus(http.StatusCreated, f.AdminToken, "POST", "/v1/tokens", api.TokenRequest{Repo: created.Name, Access: api.AccessPush})
 }
+
+func TestMintToken_reportsTheMaxForksOfTheToken(t *testing.T) {
+	f := startFixture(t)
+	f.requireStatus(http.StatusCreated, f.AdminToken, "POST", "/v1/repos", api.CreateRequest{Name: "team/limited", MaxBytes: 1 << 20})
+	f.requireStatus(http.StatusCreated, f.AdminToken, "POST", "/v1/repos", api.CreateRequest{Name: "team/unlimited"})
+	for _, test := range []struct {
+		request  api.TokenRequest
+		expected *int64
+	}{
+		{api.TokenRequest{Repo: "team/limited", Access: api.AccessWrite}, new(int64(api.DefaultMaxForks))},
+		{api.TokenRequest{Repo: "team/limited", Access: api.AccessWrite, MaxForks: new(int64(0))}, new(int64(0))},
+		{api.TokenRequest{Repo: "team/limited", Access: api.AccessWrite, MaxForks: new(int64(100))}, new(int64(100))},
+		{api.TokenRequest{Repo: "team/limited", Access: api.AccessPush}, nil},
+		{api.TokenRequest{Repo: "team/unlimited", Access: api.AccessWrite}, nil},
+	} {
+		minted := decodeJSON[api.Token](t, f.requireStatus(http.StatusCreated, f.AdminToken, "POST", "/v1/tokens", test.request))
+		require.Equal(t, test.expected, minted.MaxForks, "%+v", test.request)
+	}
+}
