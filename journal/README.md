@@ -200,6 +200,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An independent check of the promises before release 0.5](measurements/promises-before-0.5.md)
 - [A check of the proxy's fixes for release 0.6](measurements/proxy-fix-check.md)
 - [An independent check of the release of single versions](measurements/purged-ancestors-check.md)
+- [An independent check of read confirmation, time and fork keys](measurements/read-confirmation-check.md)
 - [Bottlenecks on separate machines](measurements/real-machines.md)
 - [The measurements of release 0.5](measurements/release-0.5.md)
 - [Comparisons between releases](measurements/release-comparisons.md)
@@ -421,6 +422,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A merge that raced with a prune was not repeated](bugs/merge-retry-reasons.md)
 - [A merging pull landed a reverted change again](bugs/merged-original.md)
 - [The verification of old extent files discarded the last copy of a pack](bugs/migration-discarded-last-copy.md)
+- [The response to a mint omitted the default `max_forks`](bugs/minted-token-hides-max-forks.md)
 - [A mirror push replaced an overlong ref by its alias](bugs/mirror-push-of-alias.md)
 - [Ref names that mislead clients, and unprotected refs](bugs/misleading-ref-names.md)
 - [The command line misread numbers](bugs/misread-numbers.md)

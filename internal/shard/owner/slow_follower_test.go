@@ -10,6 +10,8 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/owner/kernel"
+	"gitfleet/internal/support/prerequisite"
+	"gitfleet/internal/support/status"
 )
 
 func TestConfirmLeaders_needsNoRoundBesideOneSilentFollower(t *testing.T) {
@@ -43,5 +45,32 @@ func TestConfirmLeaders_needsNoRoundBesideOneSilentFollower(t *testing.T) {
 		})
 		require.Len(t, termVersions, 1)
 		require.Contains(t, termVersions, responsive.network.Self())
+	}
+}
+
+// The follower answers no read round either, so each listing has to wait until the owner resigns.
+func TestConfirmShards_countsNoFailedOrLateTermList(t *testing.T) {
+	prerequisite.SkipIfShort(t)
+	t.Parallel()
+	for _, behavior := range []string{"failed", "late"} {
+		t.Run(behavior, func(t *testing.T) {
+			t.Parallel()
+			n, follower := startTwoResigningReplicas(t)
+			confirmShard := func() (*kernel.LeaderSet, error) { return n.ConfirmShards(t.Context(), n.host, []model.ShardID{1}) }
+			waitUntil(t, func() bool {
+				first, err := confirmShard()
+				second, _ := confirmShard()
+				return err == nil && first == second // The owner now reuses this set.
+			})
+			follower.network.OnMessage(func(model.NodeID, []byte) {})
+			follower.network.Mux().InterceptHandlers(func(ctx context.Context, _ uint8, _ any, _ func(context.Context) error) error {
+				if behavior == "late" {
+					<-ctx.Done()
+				}
+				return status.Errorf(status.Unavailable, "the node makes no progress")
+			})
+			_, err := confirmShard()
+			require.Equal(t, status.NotLeader, status.GetCode(err))
+		})
 	}
 }
