@@ -12,7 +12,7 @@ Several gateways in turn weaken this, because each sees the others' turns as pau
 
 **Test:** `TestLimiter_BeginClientRequest_regularClientCatchesUpAfterAStall`.
 
-**Not shown:** that this caused the 12 s. That run's script was not kept. In `bench burst --push-to-head --push-rate 30 --clients 64` on four busy vCPUs, the parent's pushes took up to 1.3 and 2.9 s. The servers logged
+**This is probably not what caused the 12 s,** which [also appears without a wait in the limiter](../measurements/mixed-scenario.md#after-the-changes-to-admission). That run's script was not kept. In `bench burst --push-to-head --push-rate 30 --clients 64` on four busy vCPUs, the parent's pushes took up to 1.3 and 2.9 s. The servers logged
 none of their requests above 61 ms, and the generator was verifying clones with git. So a generator that is short of CPU gives such figures too.
 
 **Wrong guesses:** that the exports of the parent's layers were charged to it, and that its pushes waited for pins. Neither appeared in the code or in the stages of its slow requests.

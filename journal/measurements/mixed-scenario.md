@@ -113,3 +113,25 @@ credit of its family, which the clones of 10,000 forks have used up. It was then
 
 **That this was the measured tail is not shown.** In [one later run](../../docs/performance.md#the-mixed-scenario), the parent's p99 was 123 ms and that of the sessions 52.
 A small run before the change, on three overloaded vCPUs, had a p99 of 1.9 s for the parent and 0.4 s for the sessions, but the rate limit of the log dropped the parent's slowest requests.
+
+## After the changes to admission
+
+These runs alternated without and with [the work-conserving slots](../design/work-conserving-slots.md) and [the allowance of pushes](../bugs/multi-commit-pushes-wait.md). Twelve nodes had 12 vCPUs, 6,000 sessions at 3,385 operations/s,
+3,000 forks in 18 s, the full large push, and a history of 7% of the size with the same tip. `bench neighbours` ran on eight other vCPUs. **The host withheld much CPU time, so they show no gain, and the limits of 50 ms were missed.**
+The first run without the changes exceeded its timeout.
+
+| Each run | Without | With |
+|---|--:|--:|
+| Seconds withheld from the 12 vCPUs during the burst | 70, 18 | 34, 52, 13 |
+| Session push p99 before the burst, ms | 223, 35 | 71, 39, 54 |
+| In the burst | 598, 87 | 1,016, 164, 549 |
+| Parent's push, p50 | 11,534, 32 | 1,688, 5,833, 38 |
+| Its p99 | 16,777, 270 | 4,981, 8,258, 1,180 |
+| Its slowest logged request | 196, 124 | 255, 127, 268 |
+| Ratio of p99s beside `compressible-pushes` | 0.9, 1.0 | 1.2, 0.3, 1.2 |
+| Beside `many-forks` | Not finished, 3.2 | 4.1, 3.2, 2.1 |
+
+**The parent's median of seconds is the writer's own backlog.** It sends one push at a time, every 33 ms, and latency counts from the schedule. Once a push takes longer than that on average, the backlog grows without a slow request.
+The limiter was not among the main stages of its slow requests: replication took 39 to 44% of their time and the worker 15 to 25%, as for the sessions. The servers used 8.5 to 9.1 of the 12 vCPUs.
+
+Two of the three runs with the changes had an episode of a second or two in which all nodes were slow and gateways queued. Its cause was not found. Neither run without them had a p99 that rose as far above its own median.
