@@ -29,7 +29,7 @@ So a node can hold up to twice the limit, plus 2 s of requests.
 
 From cluster version 6, the catalog counts every audit record for its namespace, also those of repository tokens and deletions. Deletions and
 revocations are never refused. Each repository has 4 KiB [for each](../bugs/record-limit-refused-restores.md) of its restores, settings and collections. A namespace at its limit can therefore still save or
-shrink its repositories, but cannot loop over deletions and restores.
+shrink its repositories, but cannot loop over deletions and restores. Keyed deletions of refs have [16 MiB on each node](../bugs/record-limit-refused-ref-deletions.md).
 
 ## Cost
 
@@ -39,6 +39,5 @@ Each audit record updates one more catalog row. For 72 hours after the upgrade t
 
 - The idempotency and push records of a repository token are limited for each token, and a namespace token can mint more tokens.
 - The revocation of a namespace token stores a row in every shard, but counts as one record. With 256 shards, 311 of them wrote 22 KB of log each.
-- At the limit, the REST deletion of a ref is refused if a namespace token sends it with an idempotency key. `git push --delete` has none.
 - Ref events still count against no quota. They are bounded by 8 MiB or twice the size of their repository, and a purge frees them.
 - Eight namespaces together can fill a disk down to 1 GiB.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/owner/kernel"
@@ -95,6 +96,43 @@ func TestRecords_ofANamespaceLeaveALowDiskToOthers(t *testing.T) {
 
 	requireCommand(t, l, catalog.Command{Expire: true, Time: time.Now().Add(73 * time.Hour).UnixMilli()})
 	require.Zero(t, queryCatalog(t, l, func(c *catalog.Catalog) int64 { return c.GetAccountUsage(catalog.DeriveAccountID("a")) }))
+}
+
+func TestRefDeletions_haveABoundedAllowanceInANamespaceAtItsLimit(t *testing.T) {
+	t.Parallel()
+	const recordBytes, recordCount = 1 << 20, kernel.NamespaceAllowanceBytes >> 20
+	c := newTestCluster(t, []model.NodeID{1})
+	c.ownerDisk = diskspace.NewFixedMonitor(diskspace.MinForExtents - 1)
+	n := c.startNode(1)
+	l, target := n.waitForLeader(1), n.createTarget("a/b")
+	tip := n.pushCommit(target, object.ID{})
+	target.TokenID = model.NewTokenID(model.SystemShard)
+	for index := range byte(recordCount) {
+		call := &shardapi.IdempotencyRecordCall{Idempotency: model.Idempotency{Key: [16]byte{1, index}}, IdempotencyRecord: make([]byte, recordBytes)}
+		require.NoError(t, getError(l.PutIdempotencyRecord(t.Context(), &target, call)))
+	}
+	sendUpdates := func(idempotency *model.Idempotency, updates ...model.RefUpdate) error {
+		request := shardapi.PushRequest{Target: target, Updates: updates, Idempotency: idempotency}
+		if idempotency != nil {
+			request.IdempotencyRecord = make([]byte, recordBytes)
+		}
+		return getError(callNode(n, shardapi.Push, &shardapi.PushCall{Attempt: newAttempt(), Request: request}))
+	}
+	creation, deletion := model.RefUpdate{Name: "refs/heads/topic", New: tip}, model.RefUpdate{Name: "refs/heads/topic", Old: tip}
+	for index := range byte(recordCount) {
+		idempotency := &model.Idempotency{Key: [16]byte{2, index}}
+		require.ErrorContains(t, sendUpdates(idempotency, creation), "records of namespace a")
+		require.NoError(t, sendUpdates(nil, creation))
+		require.ErrorContains(t, sendUpdates(idempotency, deletion, model.RefUpdate{Name: "refs/heads/other", New: tip}), "records of namespace a")
+		require.NoError(t, sendUpdates(idempotency, deletion))
+		require.Len(t, requireCall(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target}).Advertisement.Refs.Refs, 1)
+		require.True(t, queryCatalog(t, l, func(c *catalog.Catalog) bool {
+			record, err := c.GetIdempotencyRecord(idempotency)
+			return err == nil && record != nil
+		}))
+	}
+	require.NoError(t, sendUpdates(nil, creation))
+	require.ErrorContains(t, sendUpdates(&model.Idempotency{Key: [16]byte{3}}, deletion), "records of namespace a", "the allowance is used up")
 }
 
 func TestKnownIssue_newRepositoryTokensMultiplyTheLimitOfIdempotencyRecords(t *testing.T) {

@@ -93,6 +93,23 @@ func (l Leader) CheckIdempotencyLimit(c *catalog.Catalog, target *shardapi.Targe
 		"the idempotency records of token %s take %d bytes, and its limit is %d; they expire after 24 hours: use another token until then", target.TokenID, usedBytes, limitBytes))
 }
 
+// CheckPushIdempotencyLimit is CheckIdempotencyLimit for request. A namespace that is at its limit has a further allowance
+// on each node for deletions of refs, which free space. charged is nil, or the Idempotency of request charged to that allowance.
+func (l Leader) CheckPushIdempotencyLimit(c *catalog.Catalog, request *shardapi.PushRequest) (charged *model.Idempotency, _ error) {
+	err := l.CheckIdempotencyLimit(c, &request.Target, request.Idempotency)
+	if err == nil || request.Target.TokenID.Shard() != model.SystemShard || !model.OnlyDeletesRefs(request.Updates) {
+		return nil, err
+	}
+	account := catalog.DeriveAccountID(model.GetNamespace(request.Target.Name) + "/ref-deletion")
+	getUsage := func(c *catalog.Catalog) int64 { return c.GetAccountUsage(account) }
+	if l.estimateNodeUsage(c, account, getUsage, NamespaceAllowanceBytes) >= NamespaceAllowanceBytes {
+		return nil, err
+	}
+	charged = new(*request.Idempotency)
+	charged.ChargedToken = account
+	return charged, nil
+}
+
 // ComputeRecordLimit returns the bytes that a token of repository, which may be nil, can use for idempotency records, and again for landing rows.
 func (l Leader) ComputeRecordLimit(repository *model.Repository) int64 {
 	maxBytes := l.Config.MaxRepositoryBytes

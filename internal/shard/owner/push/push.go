@@ -30,6 +30,7 @@ func (l Leader) CommitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		return nil, err
 	}
 	var repository *model.Repository
+	var allowanceIdempotency *model.Idempotency
 	admit := func(c *catalog.Catalog) (err error) {
 		if repository, err = kernel.FindTarget(c, &request.Target); err != nil {
 			return err
@@ -37,7 +38,8 @@ func (l Leader) CommitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		if err := l.CheckPushAllowed(repository, chooseWatermark(request)); err != nil {
 			return err
 		}
-		return cmp.Or(c.CheckAttemptStart(call.Attempt), l.CheckIdempotencyLimit(c, &request.Target, request.Idempotency))
+		allowanceIdempotency, err = l.CheckPushIdempotencyLimit(c, request)
+		return cmp.Or(c.CheckAttemptStart(call.Attempt), err)
 	}
 	if err := l.CheckWrite(ctx, admit); err != nil {
 		return nil, err
@@ -46,7 +48,7 @@ func (l Leader) CommitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		return nil, err
 	}
 	l.RecordRequest(&request.Target)
-	write := &QueuedWrite{Call: call, progress: l.Writes}
+	write := &QueuedWrite{Call: call, progress: l.Writes, allowanceIdempotency: allowanceIdempotency}
 	releaseSearch, err := l.searchEarly(ctx, repository, write)
 	defer releaseSearch()
 	if err != nil {
@@ -273,7 +275,8 @@ func (l Leader) newCommitCommand(state *model.RepoState, batch []*QueuedWrite, p
 		if isApplied && write.Call != nil {
 			request := &write.Call.Request
 			command.Attempts = append(command.Attempts, write.Call.Attempt)
-			push := catalog.Push{Result: write.Response.Result, Idempotency: l.ChargeIdempotency(&request.Target, request.Idempotency), IdempotencyRecord: request.IdempotencyRecord}
+			idempotency := cmp.Or(write.allowanceIdempotency, l.ChargeIdempotency(&request.Target, request.Idempotency))
+			push := catalog.Push{Result: write.Response.Result, Idempotency: idempotency, IdempotencyRecord: request.IdempotencyRecord}
 			if request.Landing != nil && request.Idempotency != nil {
 				push.IdempotencyRecord = push.Result // The gateway could not know the new tip.
 			}

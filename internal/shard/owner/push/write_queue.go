@@ -25,6 +25,8 @@ type QueuedWrite struct {
 	Mutation actorapi.Mutation
 	// Call is nil for a compaction.
 	Call *shardapi.PushCall
+	// allowanceIdempotency replaces the Idempotency of Call if only the allowance for ref deletions has admitted it.
+	allowanceIdempotency *model.Idempotency
 	// requester is set for a collection that a client has requested.
 	requester *shardapi.CollectCall
 	// progress is the kernel.Leader.Writes of the call that has submitted Call or requester.
