@@ -487,6 +487,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A reverted change landed again after 10,000 commits that were not replayed](bugs/reapplied-after-many-commits.md)
 - [`git pull --rebase` landed a reverted change again](bugs/reapplied-commit.md)
 - [A rebased commit restores a reverted replay, and no exact rule can refuse it](bugs/rebased-replay.md)
+- [The limit of a namespace's records refused keyed deletions of refs](bugs/record-limit-refused-ref-deletions.md)
 - [The limit of a namespace's records refused restores, prunes and its deletion](bugs/record-limit-refused-restores.md)
 - [A REST write that a forced recovery had dropped was recorded as a success](bugs/recorded-dropped-write.md)
 - [A shard that was once recovered blocked its forks whenever it had no leader](bugs/recovered-shard-blocks-forks.md)

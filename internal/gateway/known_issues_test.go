@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,4 +43,26 @@ func TestCreateCommit_replaysALandingWhoseDescriptionWasNotRecorded(t *testing.T
 	})
 	require.Contains(t, replayed, testCommitID)
 	require.Equal(t, 1, backend.writeCount)
+}
+
+// rawFileBackend ends its first response as a killed worker does.
+type rawFileBackend struct {
+	faultyBackend
+	isInterrupted bool
+}
+
+func (b *rawFileBackend) RequestContent(context.Context, shardapi.Target, string, []byte) (*http.Response, error) {
+	body := io.Reader(strings.NewReader("content"))
+	if !b.isInterrupted {
+		body, b.isInterrupted = iotest.ErrReader(io.ErrUnexpectedEOF), true
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(body)}, nil
+}
+
+func TestGetRawFile_knownIssueFailsIfItsWorkerDies(t *testing.T) {
+	const path = "/v1/repos/a/b/raw?path=file"
+	server := newTestServer(t, &rawFileBackend{faultyBackend: faultyBackend{t: t}})
+	interrupted := sendAsAdmin(server, http.MethodGet, path, "")
+	require.Equal(t, "content", sendAsAdmin(server, http.MethodGet, path, "").Body.String())
+	knownbug.ExpectFailure(t, "a relayed response fails if its worker dies", func(t require.TestingT) { require.Equal(t, "content", interrupted.Body.String()) })
 }

@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
 	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -141,4 +143,26 @@ func TestPurgeFreesTheDatabaseOnABusyFullNode(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Git discards the body of a failed POST.
+func TestKnownIssue_gitPrintsNoReasonOnFullDisks(t *testing.T) {
+	f, setFailpoint := startFixtureWithDiskLimit(t)
+	repository, tip := f.createWithReadme("team/app")
+	workTree := testcluster.CloneWorkTree(t, repository.GetAuthenticatedRemote())
+	setFailpoint(failpoint.LowDiskSpace)
+	var pushErr error
+	index := 0
+	testcluster.WaitUntil(t, func() error {
+		index++
+		response := f.Nodes[0].Send("PUT", fmt.Sprint("/v1/repos/team/app/refs/tags/probe-", index), api.RefRequest{Target: tip})
+		if response.StatusCode != http.StatusTooManyRequests || !strings.Contains(string(response.Body), "nearly full") {
+			return response
+		}
+		if _, pushErr = workTree.TryGit("push", "origin", fmt.Sprint("HEAD:refs/heads/topic-", index)); pushErr == nil {
+			return errors.New("the push was applied")
+		}
+		return nil
+	})
+	knownbug.ExpectFailure(t, "git prints no reason for its 429 on full disks", func(t require.TestingT) { require.ErrorContains(t, pushErr, "nearly full") })
 }

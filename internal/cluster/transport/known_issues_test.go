@@ -4,11 +4,14 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/prerequisite"
@@ -58,4 +61,58 @@ func TestNetwork_knownIssueKeepsUsingALinkThatDropsLargePackets(t *testing.T) {
 	knownbug.ExpectFailure(t, "a link that drops only large packets is never replaced by a relay", func(t require.TestingT) {
 		require.LessOrEqual(t, failureCount, maxFailureCount)
 	})
+}
+
+// pausableProxy forwards connections, except while pause is locked.
+type pausableProxy struct {
+	pause           sync.RWMutex
+	connectionCount atomic.Int32
+}
+
+func (p *pausableProxy) startForwarding(t *testing.T, address string) (proxyAddress string) {
+	listener := sockettest.ListenTCP(t)
+	forwardBytes := func(to, from net.Conn) {
+		defer to.Close()
+		buffer := make([]byte, 4096)
+		for count, err := from.Read(buffer); err == nil; count, err = from.Read(buffer) {
+			p.pause.RLock()
+			_, _ = to.Write(buffer[:count]) // The other direction ends the connection.
+			p.pause.RUnlock()
+		}
+	}
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			p.connectionCount.Add(1)
+			context.AfterFunc(t.Context(), func() { accepted.Close() })
+			if dialed, err := net.Dial("tcp", address); err == nil {
+				go forwardBytes(accepted, dialed)
+				go forwardBytes(dialed, accepted)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestNetwork_knownIssueRepeatsTheHandshakeAfterABriefSilence(t *testing.T) {
+	prerequisite.SkipIfShort(t)
+	t.Parallel()
+	startNetwork := func(self model.NodeID, peerAddress string) *transport.Network {
+		network, err := transport.NewNetwork(transport.Config{
+			Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: func(model.NodeID) (string, bool) { return peerAddress, peerAddress != "" },
+		})
+		require.NoError(t, err)
+		t.Cleanup(network.Close)
+		echoMethod.Handle(network.Mux(), echoSegment)
+		network.Serve()
+		return network
+	}
+	var proxy pausableProxy
+	peer := startNetwork(1, proxy.startForwarding(t, startNetwork(2, "").Address())).Peer(2)
+	waitUntilReachable(t, peer)
+	proxy.pause.Lock()
+	err := callEcho(t, peer)
+	proxy.pause.Unlock()
+	require.Error(t, err)
+	waitUntilReachable(t, peer)
+	knownbug.ExpectFailure(t, "a node that is silent for 1.2 s needs another handshake", func(t require.TestingT) { require.EqualValues(t, 1, proxy.connectionCount.Load()) })
 }

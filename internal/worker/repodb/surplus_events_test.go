@@ -12,6 +12,7 @@ import (
 
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 )
@@ -98,6 +99,19 @@ func TestCheckpoint_boundsSurplusEventsByTheSizeOfTheRepository(t *testing.T) {
 	require.ErrorContains(t, err, "has expired")
 	_, err = h.countEventsWithSurplus(busyEffectCount - 32)
 	require.NoError(t, err)
+}
+
+// No event counts against max_bytes, so those of a repository at its quota are all beyond it.
+func TestCheckpoint_knownIssueKeepsEventsThatExceedTheSizeOfTheRepository(t *testing.T) {
+	t.Parallel()
+	const sizeBytes, eventBytes = 7 << 20, 30 * 10_000
+	h := newBusyHistory(t, time.Millisecond, smallPackBytes)
+	require.NoError(t, h.checkpointUntil(0, busyEffectCount, sizeBytes))
+	count, err := h.countEventsWithSurplus(busyEffectCount - 32)
+	if err != nil {
+		require.ErrorContains(t, err, "has expired")
+	}
+	knownbug.ExpectFailure(t, "ref events take more disk than the quota", func(t require.TestingT) { require.LessOrEqual(t, count*eventBytes, uint64(sizeBytes)) })
 }
 
 // A damaged link among the pages of an event makes SQLite free a page of a pack when it deletes that event.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 )
 
 func TestDemotion_sendsLivenessQueries(t *testing.T) {
@@ -17,9 +18,11 @@ func TestDemotion_sendsLivenessQueries(t *testing.T) {
 	require.Equal(t, third.id, leader.node.getPeer(silent.id).livenessReporter)
 }
 
-// A group that still counts a lost voter stops if a second voter restarts.
-func TestDemotion_endsWithinASecondAtTheDefaultShardCount(t *testing.T) {
-	const ledGroupCount = 8192 / 2
+// ledGroupCount is the number of groups that each of two survivors leads at the default shard count.
+const ledGroupCount = 8192 / 2
+
+// loseVoterOfManyGroups disconnects one voter of ledGroupCount groups. countLedGroups counts those with a leader and voterCount voters.
+func loseVoterOfManyGroups(t *testing.T) (_ *testGroup, countLedGroups func(voterCount int) int) {
 	g, leader, second, lost := startThreeVoters(t)
 	var applications []*testNode
 	for _, n := range g.nodes {
@@ -29,7 +32,7 @@ func TestDemotion_endsWithinASecondAtTheDefaultShardCount(t *testing.T) {
 			applications = append(applications, application)
 		}
 	}
-	countLedGroups := func(voterCount int) (count int) {
+	countLedGroups = func(voterCount int) (count int) {
 		for _, application := range applications {
 			for len(application.tasks) > 0 {
 				application.runStep()
@@ -43,12 +46,29 @@ func TestDemotion_endsWithinASecondAtTheDefaultShardCount(t *testing.T) {
 	}
 	g.runUntil(func() bool { return countLedGroups(3) == ledGroupCount })
 	g.blockLinks(lost, leader, second)
+	return g, countLedGroups
+}
+
+// A group that still counts a lost voter stops if a second voter restarts.
+func TestDemotion_endsWithinASecondAtTheDefaultShardCount(t *testing.T) {
+	g, countLedGroups := loseVoterOfManyGroups(t)
 	g.runUntil(func() bool { return countLedGroups(2) > 0 })
 	for range time.Second / TickInterval {
 		g.runTicks(1)
 		countLedGroups(2)
 	}
 	require.Equal(t, ledGroupCount, countLedGroups(2))
+}
+
+func TestDemotion_knownIssueEndsLaterThanTwoSecondsAfterTheLoss(t *testing.T) {
+	g, countLedGroups := loseVoterOfManyGroups(t)
+	for range 2 * time.Second / TickInterval {
+		g.runTicks(1)
+		countLedGroups(2)
+	}
+	demotedCount := countLedGroups(2)
+	g.runUntil(func() bool { return countLedGroups(2) == ledGroupCount })
+	knownbug.ExpectFailure(t, "a second failure is not tolerated 2 s after the first", func(t require.TestingT) { require.Equal(t, ledGroupCount, demotedCount) })
 }
 
 // The status shows a demotion one sync before a restart can rely on it. One stored record of its commit is enough.
