@@ -216,6 +216,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [An independent check of six late commits of release 0.6](measurements/unchecked-commits-check.md)
 - [Three recorded hangs that do not reproduce](measurements/unexplained-stalls.md)
 - [What the upgrade tests cover](measurements/upgrade-test-coverage.md)
+- [Check of withdrawals and admission](measurements/withdrawal-and-admission-check.md)
 - [An independent check of the fixes of workspaces, LFS and imports](measurements/workspace-and-lfs-check.md)
 
 ## Bugs
@@ -328,6 +329,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [Lagging replicas reported databases of released repositories as damaged](bugs/false-report-of-damaged-database.md)
 - [A clean restart logged that the disk had lost acknowledged entries](bugs/false-report-of-lost-entries.md)
 - [A node that started with a fast clock refused valid tokens](bugs/fast-clock-at-start-ends-overlap.md)
+- [The fault tests took a withdrawal for a reaction to their fault](bugs/fault-test-took-withdrawal-for-fault.md)
 - [A leader with a faulty network demoted a healthy voter](bugs/faulty-leader-demotes-voter.md)
 - [The feed of a restored repository could not start at 0](bugs/feed-after-restore.md)
 - [An open feed lost the last updates before a deletion](bugs/feed-before-deletion.md)
@@ -406,6 +408,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [`compare` called text files binary during an upgrade](bugs/line-counts-during-upgrade.md)
 - [A node that loses large packets is never routed around](bugs/link-drops-large-packets.md)
 - [One long branch name broke every pull](bugs/long-ref-component.md)
+- [A longer route counts as queue delay (open)](bugs/longer-route-counts-as-delay.md)
 - [A node could exit without its fatal message](bugs/lost-fatal-message.md)
 - [A restore test sometimes destroyed every copy of its fork](bugs/lost-shard-test-precondition.md)
 - [A lost page of a table broke every later clone](bugs/lost-table-pages.md)

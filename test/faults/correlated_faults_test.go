@@ -28,12 +28,19 @@ func (h *harness) requireRecovery() {
 }
 
 // requireReadinessDuringFault leaves the present fault in force, and polls every member meanwhile.
+// Each must be ready, except that a third may be withdrawn.
 func (h *harness) requireReadinessDuringFault() {
 	h.t.Helper()
 	for start := time.Now(); time.Since(start) < *correlatedDuration; time.Sleep(250 * time.Millisecond) {
+		var withdrawnIDs []string
 		for _, node := range h.members {
-			require.NoError(h.t, node.TryCall(http.MethodGet, "/readyz", nil, nil), "node %s", node.ID)
+			if response := node.Send(http.MethodGet, "/readyz", nil); isWithdrawal(response.StatusCode, response.Body) {
+				withdrawnIDs = append(withdrawnIDs, node.ID)
+			} else {
+				require.Equal(h.t, http.StatusOK, response.StatusCode, "node %s: %s", node.ID, response.Body)
+			}
 		}
+		require.LessOrEqual(h.t, 3*len(withdrawnIDs), len(h.members), "withdrawn nodes: %v", withdrawnIDs)
 	}
 }
 

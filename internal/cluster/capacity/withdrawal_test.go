@@ -94,10 +94,15 @@ func TestPolicy_triesALastinglySlowNodeRarelyButLetsARollingUpdateProceed(t *tes
 				require.LessOrEqual(t, withdrawnCount, maxWithdrawalChecks)
 			}
 			c.runFor(10 * time.Second)
-			for range 10 * time.Minute / stepInterval {
-				c.runFor(stepInterval)
+			const stepCount = int(10 * time.Minute / stepInterval)
+			saturatedCount := 0
+			for range stepCount {
+				if c.runFor(stepInterval); slow.utilization >= 1 {
+					saturatedCount++
+				}
 				require.False(t, slow.isRefusing, "%d nodes, time slice %v", nodeCount, timeSlice)
 			}
+			require.Less(t, saturatedCount, stepCount/10, "%d nodes, time slice %v", nodeCount, timeSlice)
 			require.Less(t, time.Duration(totalReadyCount)*checkInterval, 30*time.Second)
 			const minReadySeconds = 30 // See deploy/kubernetes.yaml.
 			for elapsed := time.Duration(0); time.Duration(readyCount)*checkInterval <= minReadySeconds*time.Second; elapsed += stepInterval {
@@ -105,7 +110,7 @@ func TestPolicy_triesALastinglySlowNodeRarelyButLetsARollingUpdateProceed(t *tes
 				c.runFor(stepInterval)
 			}
 			slow.speed = 1
-			c.runFor(3 * time.Minute)
+			c.runFor(2 * time.Minute)
 			require.Equal(t, []any{false, 1.0}, []any{slow.own.IsWithdrawn, slow.own.LeaderShare})
 		}
 	}
