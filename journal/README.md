@@ -176,6 +176,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 ## Measurements
 
 - [An independent check of the disk, Git and client fixes of release 0.6](measurements/check-of-disk-and-git-fixes.md)
+- [An independent check of batched checkpoints and paced repairs](measurements/checkpoint-and-repair-check.md)
 - [`.ci/run` took 44 minutes](measurements/ci-duration.md)
 - [An independent check of the core's fixes for release 0.6](measurements/core-fixes-check.md)
 - [What the first fixes of release 0.6 cost the main job](measurements/cost-of-release-0.6-fixes.md)
