@@ -56,7 +56,7 @@ bench session --urls ALL --batch-setup --parents ... --zipf 0 --sessions 12500 -
 | Logged slow requests' time: calls; confirmation, % | 25; 9 | 16; 1 | 15; 1 | 33; 11 | 36; 18 | 46; 2 |
 
 Runs 3 and 4 are the best pair: their hosts withheld the same mean of 1.1 cores. The failures of runs 1 and 2 are requests that late generators sent to the machine after its death.
-Selecting generators by withheld CPU was decided after run 2, and is imperfect: a generator can be slow without it, as one in run 1 was.
+Selecting generators by withheld CPU was decided after the results of runs 1 to 3 were known, and is imperfect: a generator can be slow without it, as one in run 1 was.
 
 ## A machine dies
 
@@ -82,7 +82,7 @@ Latency counts from the scheduled time, so it includes a late generator's backlo
 Run 6 is the worse of its pair. One generator, with 0.5 idle cores, sent 95% of its slowest 1%, and all its refusals and failures were the limit on connections of three generators' proxies.
 Its hosts withheld more than in run 5. One pair cannot tell whether the new code added to that.
 
-With f6cda109, the refusals came from slow gateways that stayed in service: the worst of run 4 lost 5 cores and refused 13,581. The new code withdraws them, and the others take about 15% more clients.
+With f6cda109, the refusals came from slow gateways, which became unready only after they had refused: the worst of run 4 lost 5 cores and refused 13,581. The new code withdraws them, and the others take about 15% more clients.
 
 ## What stands in the way
 
@@ -104,4 +104,4 @@ These used different machines each, the same load for each server and plain git.
 | 12; f494003d | 180; 156 | 278; 170 | 9,400; 3 | 514 |
 | 14; 6c86dbcf | 175; 175 | 191; 170 | 5,700; 3 | 281 |
 
-A wrong guess: a slow generator in the last small run looked like bad luck. Among 40 there was always one. All the machines together cost 581 core-hours, of which the small runs took 44.
+A wrong guess: a slow generator in the last small run looked like bad luck. Among 40, every run had some. All the machines together cost 581 core-hours, of which the small runs took 44.
