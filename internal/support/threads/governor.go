@@ -28,7 +28,7 @@ const (
 	idleUsage = 0.05
 	// Up to maxSingleThreadUsage CPUs, one thread saves every wake-up. Above it, one thread needs too long for the
 	// backlog of a stall, so a higher usage gets threadsPerCPU, at which goroutines rarely wait.
-	maxSingleThreadUsage = 0.55
+	maxSingleThreadUsage = 0.7
 	threadsPerCPU        = 2
 	// maxAsyncIOThreadCount is the highest count beside which a lasting spare processor costs more than asynchronous I/O.
 	maxAsyncIOThreadCount = 2

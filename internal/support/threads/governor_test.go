@@ -23,7 +23,7 @@ func applySamples(p *policy, threadCount int, repeated sample, sampleCount int) 
 }
 
 func TestPolicy_followsSteadyUsage(t *testing.T) {
-	for usage, expected := range map[float64]int{0: 8, 0.02: 8, 0.1: 1, 0.5: 1, 0.6: 2, 0.85: 2, 1.4: 3, 2.4: 5, 7.9: 8, 12: 8} {
+	for usage, expected := range map[float64]int{0: 8, 0.02: 8, 0.1: 1, 0.65: 1, 0.85: 2, 1.4: 3, 2.4: 5, 7.9: 8, 12: 8} {
 		require.Equal(t, expected, applySamples(&policy{limit: 8}, 8, sample{usage: usage}, 100), "usage %v", usage)
 	}
 }
@@ -33,7 +33,7 @@ func TestPolicy_prefersAsyncIOOnlyWithFewBusyThreads(t *testing.T) {
 		limit    int
 		usage    float64
 		expected bool
-	}{{2, 0.02, false}, {2, 0.3, true}, {2, 1.5, true}, {8, 0.02, false}, {8, 0.7, true}, {8, 1.5, false}} {
+	}{{2, 0.02, false}, {2, 0.3, true}, {2, 1.5, true}, {8, 0.02, false}, {8, 0.8, true}, {8, 1.5, false}} {
 		p := &policy{limit: testCase.limit}
 		threadCount := applySamples(p, p.limit, sample{usage: testCase.usage}, 100)
 		require.Equal(t, testCase.expected, p.prefersAsyncIO(threadCount), "%+v", testCase)
