@@ -8,10 +8,12 @@ blocked, which added a [spare processor](spare-processors.md).
 
 ## Decision
 
-A node takes its second thread from 0.55 CPUs, and a busy node with two threads keeps syncing its log asynchronously. No system call or order of
+A node still takes its second thread from 0.7 CPUs, but a busy node with two threads keeps syncing its log asynchronously. No system call or order of
 writes changes, and the fault tests already run half of their nodes with asynchronous syncs.
 
-**The gain is small, and none is shown for the p99.** Neither 8,000 operations/s nor 12,000 through proxies was measured with it.
+**An earlier second thread showed no gain for the p99.** Commits 6c86dbcf and 204cab7b took it from 0.45 and 0.55 CPUs. In [whole runs](../measurements/tail-on-one-machine.md#after-the-work-on-the-tail),
+the latter build needed a tenth more CPU time than its predecessor at 6,000 operations/s, and had the longer tail at 7,000. The limit of 0.7 alone then gave a push p99 of 90 and 56 ms at 7,000, against 166 and 80,
+and 1,504 and 1,454 µs against 1,568 and 1,523. At 7,500 it gave 68 and 67 ms against 110 and 58. The host withheld 350 and 630 vCPU seconds from a third pair, which had 1,360 ms against 475.
 
 ## Measurements
 
@@ -31,7 +33,7 @@ The variants were switches in one build, which changed every 1.25 s in random or
 | Server µs for an operation | 836, 788, 853 | 946, 842, 891 |
 | Operations/s at saturation | 18,125, 19,366, 18,971 | 18,015, 19,247, 18,920 |
 
-On one thread, a node used 0.6 to 0.68 CPUs with plain git, and about 0.5 through proxies. There the second thread cost 4 to 13% and gained next to nothing, so the limit became 0.55.
+On one thread, a node used 0.6 to 0.68 CPUs with plain git, and about 0.5 through proxies. There the second thread cost 4 to 13% and gained next to nothing, so the next trial used 0.55.
 
 ### A wrong method
 

@@ -43,3 +43,45 @@ This is 82693f47, with one run for each column. The repair with 270,000 forks ex
   clients. Waiting is no longer the whole cause at this rate: each operation needs less work, and admission must not refuse what the cores can serve.
 - **The slow node's own clients** waited in its gateway's queue, for 2 s at p99, while five cores were idle. The other nodes' clients suffered mainly in the first 5 s, and afterwards from confirmations by the slow follower.
 - **During the repair and the return, half of the cores were idle,** and requests still queued at gateways and were refused.
+
+## After the work on the tail
+
+### Near saturation
+
+82693f47 and ac956f5a alternated three times on a calm host. Each run had four windows of 22 s in this order (`--rate 6000 --later-rates 7000,8000,0`), so the first column of the table
+above, which began at 8,000, is not comparable. No answer was wrong.
+
+| Operations/s | | 82693f47 | ac956f5a |
+|---|---|--:|--:|
+| 6,000 | Push p99; fork p99, ms | 35, 25, 29; 54, 53, 49 | 31, 24, 30; 56, 42, 60 |
+| | Server µs for an operation | 1,449, 1,452, 1,459 | 1,618, 1,586, 1,612 |
+| 7,000 | Push p99; fork p99 | 40, 36, 38; 73, 59, 75 | 45, 47, 42; 78, 81, 77 |
+| 8,000 | Push p99; fetch p99; fork p99 | 303, 68, 93; 328, 57, 79; 438, 95, 238 | 101, 69, 58; 81, 54, 46; 176, 150, 111 |
+| | Push p50 | 21, 14, 15 | 18, 18, 18 |
+| | **Time taken; least time**, s | 22; 9 | 22; 9 |
+| | **Cores:** user; kernel; interrupts; disk; idle | 7.0; 2.6; 0.9; 0.4; 0.8 | 7.1; 2.7; 0.9; 0.1; 0.9 |
+| | Slow requests' time, %: call to the owner; replication; workers | 88; 15; 11 | 98; 13; 7 |
+| Saturation | Operations/s | 10,009, 10,884, 10,862 | 10,380, 11,501, 10,870 |
+| | Push p99; refused | 606, 483, 442; 423, 434, 283 | 520, 336, 397; 0, 0, 0 |
+
+**The highest rate within the limits is 7,000 for both, and 8,000 is missed.** The extra CPU time at 6,000 led to the return of the [former thread limit](../design/second-thread.md).
+On another guest, windows of 7,000 that followed the set-up directly missed the limits, with a push p99 of 56 and 90 ms in the two calm runs of that limit. A session's first fetch
+goes to its worker, and the heaps are still growing.
+
+What stands in the way is CPU time. At 8,000 a second, 92% of the servers' cores are busy, because an operation costs 1,320 µs there and only about 1,060 at saturation, where messages share
+their wake-ups. One idle core cannot absorb a collection of 150 to 250 ms on several nodes. In five of the six runs the worst second was the 14th or 15th of that window, about 105 s after the start. Its cause is unknown.
+
+### A node at a quarter of its CPU
+
+This is ac956f5a with the former thread limit and a few later fixes, at 4,063 operations/s and with a slow phase of 25 s. The host withheld 1.5 of the servers' cores in the third run.
+
+| p99, ms | 82693f47, from above | Three runs |
+|---|--:|--:|
+| Before the slowdown | 23 | 43, 31, 154 |
+| Slow phase: through the other nodes; all clients | 33; 1,999 | 24, 20, 56; the same |
+| Afterwards, for 10 s or 2 s | 26 | 17, 21, 29 |
+| First 5 s: through the other nodes; all clients | 311; 2,261 | 248, 336, 1,180; 631, 909, 2,294 |
+| Refused | 657 | 0, 0, 0 |
+
+The first phase follows the set-up, which raises its p99. Against the last phase the ratios are 1.45, 0.98 and 1.9, and against the first all are below 1. The slow node had no clients after the first 5 s.
+Those seconds remain slow for everyone, because leaderships move only after 3 s of evidence.
