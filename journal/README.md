@@ -622,6 +622,7 @@ of its time, and [the manual](../README.md#documentation) describes today's.
 - [A merging pull delayed all pushes by 1.3 s for each repetitive file](bugs/trial-merge-many-repetitive-files.md)
 - [A truncated error body was a final error without a code](bugs/truncated-error-body.md)
 - [The feed of a namespace lost the updates of a large push](bugs/truncated-feed-event.md)
+- [Two open regressions since release 0.5](bugs/two-regressions-of-0.6.md)
 - [A checkpoint delayed the exit after SIGTERM](bugs/uncancellable-checkpoint.md)
 - [A database with rows kept its pages of 2 KiB](bugs/unchanged-page-size.md)
 - [One uncommitted entry retained a node's whole log](bugs/uncommitted-tail-retains-log.md)

@@ -85,3 +85,28 @@ This is ac956f5a with the former thread limit and a few later fixes, at 4,063 op
 
 The first phase follows the set-up, which raises its p99. Against the last phase the ratios are 1.45, 0.98 and 1.9, and against the first all are below 1. The slow node had no clients after the first 5 s.
 Those seconds remain slow for everyone, because leaderships move only after 3 s of evidence.
+
+### Through proxies, and for 330 s
+
+This is fd10ef3e alone, with windows of 18 s. No operation was refused or answered wrongly. The host withheld 180 vCPU seconds from the second run and its repair.
+
+| Operations/s | Push p99; fetch p99; fork p99, ms | Server µs for an operation |
+|---|--:|--:|
+| 10,000 through proxies | 39, 31, 50; 27, 20, 34; 70, 70, 108 | 948, 863, 908 |
+| 12,000 | 73, 598, 72; 49, 549, 49; 197, 795, 143 | 842, 785, 810 |
+| Saturation: 18,280, 18,434, 18,660 | 315, 250, 258; 258, 205, 213; 606, 516, 492 | 616, 568, 590 |
+| 7,000 with plain git, for 330 s after a warm-up of 40 s | 84; 71; 164 | 1,458 |
+
+**The long run missed the limits at 7,000,** on a calm host, so the short windows flatter both builds. Its worst seconds had a p99 of 381, 381 and 238 ms, and were the 121st, 212th and 307th.
+That suggests an event every 90 s or so, like the one at 105 s above. Finding it is the next step.
+
+### The targets
+
+| Case | Required | Result |
+|---|---|---|
+| Plain git within the limits | 8,000/s | **Missed.** 7,000 in short windows only |
+| Through proxies | 12,000/s | **Missed.** 10,000 in two runs of three |
+| Repair of 200,000 replicas | 50 ms, no refusal, 7,000/s | **Not shown:** the run exceeded its timeout of 360 s again. [With 110,000](../design/repair-tail.md) nothing was refused, and the p99 was missed |
+| A node at a quarter of its CPU | 1.5 times | Met in the two calm runs after the first 5 s, and **missed** in those seconds |
+| Mixed scenario | 50 ms | **Not shown:** the run exceeded its timeout of 300 s. Shortened runs on a disturbed host missed it, and two of them had an unexplained stall of 1 to 2 s |
+| [Full size](tail-on-machines.md) | No refusal; 1.5 times the control | No refusal with plain git. **2.7 and 2.9 times** |
